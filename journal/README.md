@@ -121,6 +121,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [The baseline](measurements/baseline.md)
 - [The independent check](measurements/independent-check.md)
 - [The runs behind the published figures](measurements/performance-runs.md)
+- [The release check of 0.3.0](measurements/release-check-0.3.0.md)
 - [The soak](measurements/soak.md)
 - [Why the cloud load's benchmark has a write amplification of 4](measurements/cloud-load-amplification.md)
 

@@ -19,8 +19,8 @@ the code read the diffs, and built the states below on real processes. No person
 | Space | In one of 8 runs of the model below, 12 MB were still in use 60 s after the deletion of all volumes. Sweep pauses for 100 times its last scan, which was probably slow on this host. | Not confirmed, and it did not repeat. The kept test waits until no fragment is left. |
 | Test harness | io_uring closes a killed process's listener after its exit. The harness probed only the first of its 100 ports, so the next test's cluster could fail to start. | Fixed: `test_reserve_ports.py` |
 | Reload test | A test expected a probe for a connection that could be younger than 100 ms, and timed out on a fast run. | Fixed: it sleeps first. |
-| Acceptance coverage | Seeds 28201 and 28202 measured one single rebuild instead of two. Status samples were slow, so the last one of the episode came too late, when the next phase had begun. | Open. The schedule is unchanged. |
-| Acceptance latency | Seed 28202 had a client p99 of 1.12 s and 1.13 s in two rebuilds, against a limit of 1 s. Its 16 machines had 2 cores of a busy host. Seed 28201 had 0.37 s and 0.60 s at 6512dd94, before the change to a link's paced rate. | Open: the host or that change. Run `make test-acceptance SEED=28202` on an idle machine. |
+| Acceptance coverage | Seeds 28201 and 28202 measured one single rebuild instead of two. Status samples were slow, so the last one of the episode came too late, when the next phase had begun. | [Fixed](../measurements/release-check-0.3.0.md#two-failures-of-the-acceptance-check): the schedule waits for those samples. |
+| Acceptance latency | Seed 28202 had a client p99 of 1.12 s and 1.13 s in two rebuilds, against a limit of 1 s. Its 16 machines had 2 cores of a busy host. Seed 28201 had 0.37 s and 0.60 s at 6512dd94, before the change to a link's paced rate. | [The recorder](../measurements/release-check-0.3.0.md#two-failures-of-the-acceptance-check) had waited for a processor. |
 
 ## Read and tried without a finding
 
