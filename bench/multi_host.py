@@ -2,6 +2,7 @@
 
 import argparse
 import contextlib
+import dataclasses
 import gzip
 import json
 import math
@@ -20,33 +21,36 @@ from bench.load_generator import LoadGenerator
 from bench.local_cluster import BINARY_DIRECTORY, MIB, CommandError, JsonObject, wait_until
 from bench.multi_host_control import CONTROL_STEPS, ControlHost
 from bench.process_metrics import read_peak_memory_bytes
-from bench.rebuild_profiles import SMALL_REQUEST_OPTIONS
+from bench.rebuild_measurement import DiskShare, compute_shares, read_settled_disks
+from bench.rebuild_profiles import READ_BYTES_PER_LOST_BYTE, SMALL_REQUEST_OPTIONS
 from bench.reference_cluster import REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND
 from bench.time_breakdown import format_breakdown
 
 NODE_PORT = 7702
 FIRST_GATEWAY_PORT = 7710
 LOADER_COUNT = 2
-SAMPLE_INTERVAL_SECONDS = 0.05
 
 
 class Host(HostProcesses):
     """The steps with real nodes and gateways."""
 
-    def get_disk_path(self, disk_index: int) -> Path:
-        return self.directory / "node0" / f"disk{disk_index}"
+    def get_disk_path(self, node_index: int, disk_index: int) -> Path:
+        return self.directory / f"node{node_index}" / f"disk{disk_index}"
 
     def start_node(self) -> None:
         """The directory is laid out as a local cluster's, so that `strew local throttle` and `fault` work on it."""
+        options = self.options
         with self.cluster.config_path.open("a") as config_file:
             config_file.write(f"\n[local]\nbase_port = {NODE_PORT}\nmachines = 12\n")
-        paths = [self.get_disk_path(index) for index in range(self.options.disks)]
-        paths[0].parent.mkdir()
-        for path in paths:
-            with path.open("wb") as disk_file:
-                disk_file.truncate(self.options.disk_mib * MIB)
-        self.start_role("node", self.name, NODE_PORT, "--emulation-file", self.directory / "emulation",
-                        "--rack", self.options.rack, *(f"--disk={path}" for path in paths))
+        for node_index in range(options.nodes):
+            paths = [self.get_disk_path(node_index, disk_index) for disk_index in range(options.disks)]
+            paths[0].parent.mkdir()
+            for path in paths:
+                with path.open("wb") as disk_file:
+                    disk_file.truncate(options.disk_mib * MIB)
+            self.start_role("node", f"{self.name}-{node_index}" if node_index else self.name, NODE_PORT + node_index,
+                            "--emulation-file", self.directory / "emulation", "--rack", options.rack,
+                            *(f"--disk={path}" for path in paths))
 
     def start_gateway(self, name: str, index: int, *arguments: object) -> None:
         self.start_role("gateway", name, FIRST_GATEWAY_PORT + index, "--nbd-listen",
@@ -107,25 +111,27 @@ class Host(HostProcesses):
         divisor = options.bandwidth_divisor
         self.cluster.set_throttle(*(rate // divisor if divisor else 0
                                     for rate in (REFERENCE_DISK_BYTES_PER_SECOND, REFERENCE_LINK_BYTES_PER_SECOND)))
-        node = SampledNode(self.name, self.list_running_processes(self.name)[self.name],
-                           self.cluster.get_log_path(self.name))
+        nodes = [SampledNode(name, pid, self.cluster.get_log_path(name))
+                 for name, pid in self.list_running_processes(self.name).items()]
         sleep_until(options.fault_time - 1)
-        with sample_nodes([node], SAMPLE_INTERVAL_SECONDS) as samples:
+        with sample_nodes(nodes, options.sample_interval_ms / 1000) as samples:
             if options.victim == self.name:
                 sleep_until(options.fault_time)
-                self.cluster.inject_fault(str(self.get_disk_path(0)), "fail")
+                self.cluster.inject_fault(str(self.get_disk_path(0, 0)), "fail")
                 result["fault_time"] = time.time()
             sleep_until(options.end_time)
-        self.save_result(result | {"samples": samples})
+        self.save_result(result | {"samples": samples, "bandwidth_divisor": divisor})
 
     def poll_repair(self) -> None:
+        disks_before = self.cluster.get_disks()
         sleep_until(self.options.fault_time - 1)
         polls = []
         while time.time() < self.options.end_time:
             degraded_count = self.cluster.api.get("/v1/repair")["degraded_ranges"]
             polls.append({"time": time.time(), "degraded_ranges": degraded_count})
-            time.sleep(SAMPLE_INTERVAL_SECONDS)
-        self.save_result({"polls": polls})
+            time.sleep(self.options.sample_interval_ms / 1000)
+        shares = compute_shares(disks_before, read_settled_disks(self.cluster))
+        self.save_result({"polls": polls, "shares": [dataclasses.asdict(share) for share in shares]})
 
     def run_load(self) -> None:
         options = self.options
@@ -215,6 +221,20 @@ def format_latencies(hosts: list[JsonObject], start_time: float, end_time: float
     return "; ".join(parts)
 
 
+def format_shares(shares: list[DiskShare], bandwidth_divisor: int) -> str:
+    """The limit is the time in which the links of all machines carry the bytes that Clay must read."""
+    written_bytes = sum(share.written_bytes for share in shares)
+    text = (f"Of {len(shares)} disks, {sum(share.read_bytes > 0 for share in shares)} were read and "
+            f"{sum(share.written_bytes > 0 for share in shares)} written. The busiest wrote "
+            f"{max(share.share_ratio for share in shares):.2f} times its fair share of {written_bytes / 1e6:.0f} MB.")
+    if bandwidth_divisor:
+        link_bytes_per_second = REFERENCE_LINK_BYTES_PER_SECOND / bandwidth_divisor
+        machine_count = len({share.machine for share in shares})
+        limit_seconds = READ_BYTES_PER_LOST_BYTE["Clay"] * written_bytes / machine_count / link_bytes_per_second
+        text += f" The links' limit is {limit_seconds:.2f} s."
+    return text
+
+
 def print_report(options: argparse.Namespace) -> None:
     results = [json.loads(gzip.decompress(path.read_bytes()))
                for path in options.output_directory.rglob(f"{options.label}-*.json.gz")]
@@ -232,6 +252,8 @@ def print_report(options: argparse.Namespace) -> None:
     print(f"Before the fault: {format_latencies(hosts, fault_time - 5, fault_time - 1)}\n"
           f"During the rebuild: {format_latencies(hosts, fault_time, min(healthy_time, polls[-1]['time']))}\n"
           f"The leader had degraded ranges after {degraded_time - fault_time:.2f} s.")
+    print(format_shares([DiskShare(**share) for result in results for share in result.get("shares", [])],
+                        max(result.get("bandwidth_divisor", 0) for result in results)))
     print(format_breakdown({name: series for result in results for name, series in result.get("samples", {}).items()},
                            fault_time, healthy_time))
 
@@ -247,10 +269,12 @@ def create_parser() -> argparse.ArgumentParser:
     parser.add_argument("--output-directory", type=Path, help="for the results. `report` searches it for all hosts'")
     parser.add_argument("--label", default="rebuild", help="names one measurement's results")
     parser.add_argument("--victims", default="", help="the hosts whose first disks will fail, comma-separated")
-    parser.add_argument("--rack", default="", help="the label of this node")
+    parser.add_argument("--rack", default="", help="the label of this host's nodes")
     parser.add_argument("--role", choices=("nodes", "gateways"), help="of the stand-ins")
     parser.add_argument("--victim", help="the host whose first disk fails in this measurement")
     for name, default, description in (
+            ("nodes", 1, "per host; each counts as a machine, and the first has the host's name"),
+            ("sample-interval-ms", 50, "of sample-node and poll-repair"),
             ("disks", 12, "per node"), ("disk-mib", 65536, "the size of each sparse file"),
             ("gateways", 24, "per host"), ("volumes", 25, "per gateway"),
             ("volume-mib", 1, "the size of each of those"), ("hot-rate", 250, "writes of 512 KiB/s that fill them"),
