@@ -116,6 +116,8 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Measuring one node, and checking its threads](measurements/node-benchmark.md)
 - [Performance of 0.1.0](measurements/performance-0.1.0.md)
 - [Runs on separate machines](measurements/separate-machines.md)
+- [Large failures with real gateways on separate machines](measurements/faults-on-separate-machines.md)
+- [The main job on 1,000 real nodes](measurements/thousand-real-nodes.md)
 - [Stalls of over 100 ms](measurements/stalls.md)
 - [The acceptance check](measurements/acceptance-check.md)
 - [The baseline](measurements/baseline.md)

@@ -52,15 +52,18 @@ def run_steps(strew_binary, data_directory, controllers):
 
 @pytest.mark.long
 def test_rebuild_is_broken_down_and_volumes_return_after_a_restart(run_steps):
-    run_steps((CONTROLLER, "start-controller"), *((node, "start-node --disks 1 --disk-mib 512") for node in NODES))
+    node_counts = dict.fromkeys(NODES[:-1], 1) | {NODES[0]: 2}
+    run_steps((CONTROLLER, "start-controller"),
+              *((host, f"start-node --nodes {count} --disks 1 --disk-mib 512") for host, count in node_counts.items()))
     run_steps((GATEWAY_HOST, f"start-gateways --victims {NODES[0]} --gateways 2 --volumes 2 --cold-mib 256 "
                              "--cold-rate 100"))
     times = f"--fault-time {int(time.time()) + 15} --end-time {int(time.time()) + 35}"
     run_steps((CONTROLLER, f"poll-repair {times}"), (GATEWAY_HOST, f"run-load --iops 100 {times}"),
-              *((node, f"sample-node --victim {NODES[0]} --bandwidth-divisor 200 {times}") for node in NODES))
+              *((host, f"sample-node --victim {NODES[0]} --bandwidth-divisor 200 {times}") for host in node_counts))
     report = run_steps((CONTROLLER, "report"))
     assert f"{len(NODES)} machines rebuilt " in report
     assert "0 failed requests" in report
+    assert f"Of {len(NODES) - 1} disks, " in report and "The links' limit is " in report
     assert "| Has stored its last fragment | " in report
 
     run_steps((GATEWAY_HOST, "start-load --iops 100"))
