@@ -15,6 +15,8 @@ constexpr size_t kRotationBytesPerInterval = 4 * kMiB;
 // volume.
 constexpr int kIdleToScanRatio = 100;
 constexpr Duration kFullDiskSweepInterval = 1s;
+// A deletion is repeated after this many pulls, and after two pauses between scans, which other nodes make too.
+constexpr int kIntervalsPerRepeatedDeletion = 12;
 
 }  // namespace
 
@@ -31,6 +33,7 @@ bool Sweeper::has_nearly_full_disk() const {
 Task<> Sweeper::run() {
   std::vector<Disk*> previous_disks;
   TimePoint next_rotation_time = runtime_.now() + settings_.sweep_rotation_interval;
+  Duration scan_pause{};
   for (TimePoint next_scan_time = TimePoint::min();;) {
     co_await sleep_for(has_nearly_full_disk() ? std::min(settings_.sweep_interval, kFullDiskSweepInterval)
                                               : settings_.sweep_interval);
@@ -45,7 +48,7 @@ Task<> Sweeper::run() {
     if (ready_disks.empty()) continue;
 
     SweepBatch batch;
-    co_await pull_urgent_records(batch);
+    if (co_await pull_urgent_records(batch)) co_await add_repeated_deletions(batch, scan_pause);
     if (runtime_.now() >= next_rotation_time && co_await advance_rotation(batch)) {
       next_rotation_time = runtime_.now() + settings_.sweep_rotation_interval;
     }
@@ -55,8 +58,8 @@ Task<> Sweeper::run() {
     for (Disk* disk : ready_disks) {
       co_await disk->get_fragments().sweep(batch);
     }
-    next_scan_time = runtime_.now() +
-                     std::min((runtime_.now() - start_time) * kIdleToScanRatio, settings_.sweep_rotation_interval / 2);
+    scan_pause = std::min((runtime_.now() - start_time) * kIdleToScanRatio, settings_.sweep_rotation_interval / 2);
+    next_scan_time = runtime_.now() + scan_pause;
   }
 }
 
@@ -66,10 +69,12 @@ Task<Result<wire::GetSweepRecordsResponse>> Sweeper::fetch_page(wire::GetSweepRe
   co_return make_error(ErrorCode::kInvalidArgument, "encoded_records of a page of sweep records is malformed");
 }
 
-Task<> Sweeper::pull_urgent_records(SweepBatch& batch) {
+Task<Result<>> Sweeper::pull_urgent_records(SweepBatch& batch) {
   for (bool has_more = true; has_more && batch.get_size_bytes() < kMaxUrgentBytes;) {
     auto page = co_await fetch_page(urgent_position_);
-    if (!page) co_return;
+    CO_RETURN_IF_ERROR(page);
+    // A new leader lists all deletions again, except those that a forced recovery has undone.
+    if (page->term() != urgent_position_.term()) repeated_deletions_.clear();
     urgent_position_.set_term(page->term());
     urgent_position_.set_cursor(page->cursor());
     // With a fixed start, a node that restarts within each rotation would never reach the last volumes.
@@ -77,7 +82,20 @@ Task<> Sweeper::pull_urgent_records(SweepBatch& batch) {
       rotation_volume_ = 1 + runtime_.generate_random() % page->last_volume();
     }
     has_more = page->has_more();
+    if (!page->deleted_volume_runs().empty()) {
+      *repeated_deletions_.emplace_back(runtime_.now()).page.mutable_deleted_volume_runs() =
+          page->deleted_volume_runs();
+    }
     co_await batch.add_page(std::move(*page));
+  }
+  co_return {};
+}
+
+Task<> Sweeper::add_repeated_deletions(SweepBatch& batch, Duration scan_pause) {
+  const Duration delay = kIntervalsPerRepeatedDeletion * settings_.sweep_interval + 2 * scan_pause;
+  while (!repeated_deletions_.empty() && runtime_.now() >= repeated_deletions_.front().pull_time + delay) {
+    co_await batch.add_page(std::move(repeated_deletions_.front().page));
+    repeated_deletions_.pop_front();
   }
 }
 

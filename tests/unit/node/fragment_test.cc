@@ -348,5 +348,30 @@ TEST_F(FragmentTest, SweepDeletesOnlyUnreferencedChunks) {
   EXPECT_EQ(get_error_code(check_fragment(of_deleted_volume)), ErrorCode::kNotFound);
 }
 
+// Repair copies the fragments that other nodes have not swept yet.
+TEST_F(FragmentTest, SweepDeletesAFragmentThatArrivesAfterTheDeletionOfItsVolume) {
+  const Chunk kept = make_chunk(1);
+  Chunk late = make_chunk(2);
+  late.id.volume = VolumeId{4};
+  for (const uint32_t volume : {4, 4}) sweep_page.add_deleted_volume_runs(volume);
+  simulator.run_for(2 * settings.sweep_interval);
+  sweep_page.Clear();
+  simulator.run_for(2 * settings.sweep_interval);
+  ASSERT_TRUE(write_fragment(kept) && write_fragment(late));
+  simulator.run_for(14 * settings.sweep_interval);
+  EXPECT_EQ(get_error_code(check_fragment(late)), ErrorCode::kNotFound);
+  EXPECT_TRUE(check_fragment(kept));
+}
+
+TEST_F(FragmentTest, SweepDoesNotRepeatADeletionThatTheNextLeaderDoesNotList) {
+  for (const uint32_t volume : {1, 1}) sweep_page.add_deleted_volume_runs(volume);
+  simulator.run_for(2 * settings.sweep_interval);
+  sweep_page.Clear();
+  sweep_page.set_term(2);
+  ASSERT_TRUE(write_fragment(make_chunk(1)));
+  simulator.run_for(20 * settings.sweep_interval);
+  EXPECT_TRUE(check_fragment(make_chunk(1)));
+}
+
 }  // namespace
 }  // namespace strew
