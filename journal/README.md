@@ -275,6 +275,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Review of combined features](bugs/review-of-combined-features.md)
 - [Review of encryption, the trash, NVMe/TCP and on-demand takeovers](bugs/review-of-encryption-trash-and-takeovers.md)
 - [Review of the reload, group snapshots, tenants and large requests](bugs/review-of-reload-groups-and-tenants.md)
+- [Review before 0.3.0](bugs/review-before-0.3.0.md)
 - [Revoked credentials work on a gateway that was cut off](bugs/revoked-credentials-on-a-cut-off-gateway.md)
 - [Rolled-back disks made a takeover discard an acknowledged write](bugs/rolled-back-disks-discarded-a-write.md)
 - [Sector trims made all trims fail on a full cluster](bugs/sector-trims-blocked-all-trims.md)

@@ -198,6 +198,29 @@ def test_later_receiver_undoes_and_stops_an_earlier_one(cluster):
     assert get_state(cluster, "copy") == state
 
 
+def test_abort_keeps_a_first_copy_that_completes_meanwhile(cluster, tmp_path):
+    cluster.create_volume("source", 4 * MIB)
+    write_randomly(cluster, "source", random.Random(6))
+    stream, trace_path = take_and_send_snapshot(cluster, "source", "first"), tmp_path / "trace"
+    trace_path.touch()
+    # The third call is the ping that follows the lookup of copy.receiving.new.
+    abort_command = ["strace", "-o", trace_path, "-e", "inject=sendto:signal=STOP:when=3",
+                     *make_command(cluster, "snapshot", "receive", "copy", "--abort")]
+    with subprocess.Popen(make_command(cluster, "snapshot", "receive", "copy"), stdin=subprocess.PIPE) as receiver:
+        receiver.stdin.write(stream[:-1])
+        receiver.stdin.flush()
+        wait_until(lambda: "copy.receiving.new" in list_volume_names(cluster), "the receiver writes")
+        with subprocess.Popen(abort_command, start_new_session=True) as aborter:
+            try:
+                wait_until(lambda: "stopped by SIGSTOP" in trace_path.read_text(), "the abort has found the volume")
+                receiver.communicate(stream[-1:])
+            finally:
+                os.killpg(aborter.pid, signal.SIGCONT)
+    assert (receiver.returncode, aborter.returncode) == (0, 0)
+    assert list_volume_names(cluster) == ["copy", "source"]
+    assert read_volume(cluster, "copy") == read_volume(cluster, "source")
+
+
 @pytest.mark.parametrize("transport", ["tcp", "tls"])
 def test_images_are_imported_and_exported(start_cluster, tmp_path, transport):
     cluster = start_cluster(settings=(f"local.nbd_transport={transport}",))

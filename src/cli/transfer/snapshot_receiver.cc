@@ -96,8 +96,10 @@ Result<bool> SnapshotReceiver::end_interrupted_receive() {
                       kMaxVolumeNameBytes - (scratch_name_.size() - options_.volume_name.size()));
   }
   ASSIGN_OR_RETURN(std::optional<RemoteVolume> scratch, find_optional_volume(site_, scratch_name_));
+  // Until the fence, another process may complete it and give it its final name.
+  if (scratch) RETURN_IF_ERROR(scratch->fence());
   // It goes to the trash, in case a user has chosen this name.
-  if (scratch) RETURN_IF_ERROR(scratch->remove(/*is_permanent=*/false));
+  if (scratch && scratch->get_name() == scratch_name_) RETURN_IF_ERROR(scratch->remove(/*is_permanent=*/false));
   ASSIGN_OR_RETURN(std::optional<RemoteVolume> volume, find_optional_volume(site_, staging_name_));
   if (!volume) return scratch.has_value();
   RETURN_IF_ERROR(volume->fence());  // The other process may still run.
