@@ -47,6 +47,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Faults on real processes](design/fault-testing.md)
 - [Fuzzing](design/fuzzing.md)
 - [Garbage collection](design/garbage-collection.md)
+- [GC under a sequential overwrite](design/sequential-overwrites.md)
 - [Group snapshots](design/group-snapshots.md)
 - [How the leader writes to etcd](design/control-state.md)
 - [I/O limits of a volume](design/volume-limits.md)

@@ -6,7 +6,7 @@ project(garbage_collection_experiments LANGUAGES CXX)
 set(CMAKE_CXX_STANDARD 23)
 set(bench ${PROJECT_SOURCE_DIR}/../../bench)
 
-foreach(name compare_layouts compare_policies)
+foreach(name compare_layouts compare_overwrites compare_policies)
   add_executable(${name} ${name}.cc ${bench}/load/workload.cc)
   target_include_directories(${name} PRIVATE ${bench})
 endforeach()

@@ -58,17 +58,32 @@ Result<> check_admission(VolumeContext& context, WriteKind kind) {
   return make_error(ErrorCode::kNoSpace, "the journal is full, because flushes do not keep up");
 }
 
+double get_journal_fill(const VolumeContext& context) {
+  return static_cast<double>(context.journal.get_length_bytes()) /
+         static_cast<double>(context.journal_budget.get_length_limit());
+}
+
 // Returns the back-pressure on a write of size_bytes. Trims have none.
-Duration reserve_write(Volume& volume, uint64_t size_bytes) {
+Duration reserve_write(Volume& volume, uint64_t offset, uint64_t size_bytes) {
   const TimePoint now = volume.get_runtime().now();
   volume.set_last_write_time(now);
   if (size_bytes == 0) return {};
+  volume.get_overwrite_detector().record_write(get_touched_blocks(offset, size_bytes), now);
   VolumeContext& context = volume.get_context();
-  const double journal_fill = static_cast<double>(context.journal.get_length_bytes()) /
-                              static_cast<double>(context.journal_budget.get_length_limit());
-  const Duration delay = context.pacer.reserve_write(divide_rounding_up(size_bytes, kBlockBytes), journal_fill, now);
+  const Duration delay =
+      context.pacer.reserve_write(divide_rounding_up(size_bytes, kBlockBytes), get_journal_fill(context), now);
   if (delay > Duration()) volume.get_runtime().count_event("volume.write_paced");
   return delay;
+}
+
+// A few large writes reserve the longest delay, in which GC may clear its backlog several times over.
+Task<> wait_for_pacer(VolumeContext& context, Duration delay) {
+  const TimePoint end_time = context.services.runtime.now() + delay;
+  while (context.pacer.has_excess_backlog()) {
+    if (!co_await context.gc_caught_up.wait(end_time)) co_return;
+    if (context.pacer.get_pressure(get_journal_fill(context)) <= 0) co_return;
+  }
+  co_await sleep_until(end_time);
 }
 
 Task<Result<>> wait_for_admission(Volume& volume, WriteKind kind, TimePoint deadline) {
@@ -341,7 +356,8 @@ Task<Result<>> write_volume(Volume& volume, WriteRequest request, TimePoint dead
   if (request.size_bytes == 0) co_return co_await probe_write(volume, deadline);
   const auto tracker = volume.track_write();
   const bool has_data = !request.data.empty();
-  if (const Duration delay = reserve_write(volume, request.data.size()); delay > Duration()) co_await sleep_for(delay);
+  const Duration delay = reserve_write(volume, request.offset, request.data.size());
+  if (delay > Duration()) co_await wait_for_pacer(volume.get_context(), delay);
   std::vector<Task<Result<>>> parts;
   for (uint64_t done_bytes = 0; done_bytes < request.size_bytes;) {
     const uint64_t offset = request.offset + done_bytes;

@@ -39,11 +39,18 @@ void WritePacer::add_backlog(double block_count) {
       std::clamp(backlog_blocks_ + block_count, -pace_.tolerated_backlog_blocks, 2 * pace_.tolerated_backlog_blocks);
 }
 
-Duration WritePacer::reserve_write(uint64_t block_count, double journal_fill, TimePoint now) {
+double WritePacer::get_pressure(double journal_fill) const {
   const double journal_pressure = (journal_fill - kToleratedJournalFill) / (1 - kToleratedJournalFill);
   const double backlog_pressure = backlog_blocks_ > 0 ? backlog_blocks_ / pace_.tolerated_backlog_blocks - 1 : 0;
-  const double pressure = std::min(std::max(journal_pressure, backlog_pressure), kMaxPressure);
-  if (pressure <= 0) return {};
+  return std::min(std::max(journal_pressure, backlog_pressure), kMaxPressure);
+}
+
+Duration WritePacer::reserve_write(uint64_t block_count, double journal_fill, TimePoint now) {
+  const double pressure = get_pressure(journal_fill);
+  if (pressure <= 0) {
+    next_write_time_ = now;
+    return {};
+  }
   const Duration delay = std::clamp<Duration>(next_write_time_ - now, {}, kMaxDelay);
   const double interval_count = static_cast<double>(block_count) * pressure / (1 - pressure);
   next_write_time_ = now + delay + std::chrono::duration_cast<Duration>(interval_count * kMidpointBlockInterval);

@@ -25,13 +25,18 @@ class WritePacer {
   // The blocks of all chunks so far. It is the clock for the age of a chunk.
   uint64_t get_written_blocks() const { return written_blocks_; }
 
+  // It includes what the collections in progress will free.
+  double get_backlog_blocks() const { return backlog_blocks_; }
   // Whether the backlog exceeds what the collections in progress will free.
   bool is_collection_due() const { return backlog_blocks_ > collecting_blocks_; }
   void begin_collection(double saved_blocks) { collecting_blocks_ += saved_blocks; }
   // Also after a failure, so that a GC that cannot work does not delay writes.
   void end_collection(double saved_blocks);
 
-  // Returns how long a client write must wait. journal_fill is the journal's length over its limit.
+  // Writes are delayed while this is above 0. journal_fill is the journal's length over its limit.
+  double get_pressure(double journal_fill) const;
+  bool has_excess_backlog() const { return get_pressure(0) > 0; }
+  // Returns how long a client write must wait, unless the pressure ends before.
   Duration reserve_write(uint64_t block_count, double journal_fill, TimePoint now);
 
  private:

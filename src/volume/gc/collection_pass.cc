@@ -11,6 +11,46 @@ bool is_full_for(Volume& volume, wire::TrafficClass traffic_class) {
   return has_error(volume.get_context().services.chunks.check_writable(traffic_class), ErrorCode::kNoSpace);
 }
 
+// The chunks that a step reads or writes at once. Unless GC is behind, a large step delays clients like a small one.
+uint64_t get_burst_chunks(Volume& volume) {
+  if (volume.has_base_lock_waiters()) return CollectionPass::kMaxChunksPerStep;
+  const VolumeContext& context = volume.get_context();
+  const double backlog_chunks = std::max(context.pacer.get_backlog_blocks(), 0.0) / context.settings.chunk_blocks;
+  return CollectionPass::kMinChunksPerStep + static_cast<uint64_t>(backlog_chunks);
+}
+
+Task<> read_in_bursts(Volume& volume, std::span<LiveExtent> live) {
+  while (!live.empty() && volume.get_phase() == Volume::Phase::kServing) {
+    const uint64_t max_blocks = get_burst_chunks(volume) * volume.get_context().settings.chunk_blocks;
+    size_t count = 0;
+    for (uint64_t block_count = 0; count < live.size() && block_count < max_blocks; ++count) {
+      block_count += live[count].extent.blocks.get_count();
+    }
+    co_await volume.wait_for_step(count / 2);
+    co_await read_live_extents(volume, live.first(count));
+    live = live.subspan(count);
+  }
+}
+
+// Returns the extents that have data, by address. Sorting them in place would hold the event loop for a millisecond.
+Task<std::vector<LiveExtent>> sort_readable_extents(Volume& volume, std::vector<LiveExtent> live) {
+  constexpr uint64_t kIndexLimit = CollectionPass::kMaxChunksPerStep * kMaxChunkBlocks;
+  static_assert(kBlockAddressLimit <= UINT64_MAX / kIndexLimit);
+  STREW_CHECK(live.size() <= kIndexLimit);
+  co_await volume.wait_for_step(live.size() / 4);
+  std::vector<uint64_t> keys;
+  keys.reserve(live.size());
+  for (size_t index = 0; index < live.size(); ++index) {
+    if (!live[index].data.empty()) keys.push_back(live[index].extent.blocks.first * kIndexLimit + index);
+  }
+  std::ranges::sort(keys);
+  co_await volume.wait_for_step(live.size() / 4);
+  std::vector<LiveExtent> sorted;
+  sorted.reserve(keys.size());
+  for (const uint64_t key : keys) sorted.push_back(std::move(live[key % kIndexLimit]));
+  co_return sorted;
+}
+
 // Writes one chunk, and moves to it the blocks that are still where they were read from.
 Task<Result<>> relocate_extents(Volume& volume, std::vector<LiveExtent> moved, bool can_use_reserve) {
   co_await volume.wait_for_step(moved.size());
@@ -116,10 +156,9 @@ Task<std::shared_ptr<LockedVolume>> CollectionPass::resume_after_merge() {
 }
 
 // Lists the live extents of enough victims for a step.
-Task<> CollectionPass::refresh_victims() {
+Task<> CollectionPass::refresh_victims(uint64_t max_blocks) {
   Volume& volume = *locked_->volume;
-  const uint64_t step_blocks = kChunksPerStep * volume.get_context().settings.chunk_blocks;
-  for (uint64_t index = 0, live_blocks = 0; index < victims_.size() && live_blocks < step_blocks; ++index) {
+  for (uint64_t index = 0, live_blocks = 0; index < victims_.size() && live_blocks < max_blocks; ++index) {
     if (index == live_extents_.size()) {
       co_await volume.wait_for_step(victims_[index].references.size());
       live_extents_.push_back(refresh_extents(volume, victims_[index]));
@@ -129,13 +168,13 @@ Task<> CollectionPass::refresh_victims() {
 }
 
 // Half a chunk is the shortest that a rebuild reads no more for than for a full one.
-uint64_t CollectionPass::choose_step_blocks(bool can_use_reserve) {
+uint64_t CollectionPass::choose_step_blocks(uint64_t max_blocks, bool can_use_reserve) {
   const uint32_t chunk_blocks = locked_->volume->get_context().settings.chunk_blocks;
   uint64_t live_blocks = 0;
   for (const std::vector<Extent>& extents : live_extents_) {
     const uint64_t previous_blocks = std::exchange(live_blocks, live_blocks + count_extent_blocks(extents));
     if (can_use_reserve && previous_blocks > 0 && live_blocks > chunk_blocks) return previous_blocks;
-    if (live_blocks >= kChunksPerStep * chunk_blocks) return kChunksPerStep * chunk_blocks;
+    if (live_blocks >= max_blocks) return max_blocks;
   }
   has_remainder_only_ = true;
   const bool should_round =
@@ -151,12 +190,14 @@ uint64_t CollectionPass::choose_step_blocks(bool can_use_reserve) {
   return freed_blocks >= rounded_blocks ? rounded_blocks : live_blocks;
 }
 
-Task<CollectionPass::Step> CollectionPass::take_step() {
-  co_await refresh_victims();
+Task<CollectionPass::Step> CollectionPass::take_step(uint64_t max_chunk_count) {
+  const uint32_t chunk_blocks = locked_->volume->get_context().settings.chunk_blocks;
+  co_await refresh_victims(max_chunk_count * chunk_blocks);
   const bool can_use_reserve = is_full_for(*locked_->volume, wire::TRAFFIC_CLIENT);
-  const uint64_t moved_blocks = choose_step_blocks(can_use_reserve);
+  const uint64_t moved_blocks = choose_step_blocks(max_chunk_count * chunk_blocks, can_use_reserve);
   has_stepped_ = true;
   std::vector<LiveExtent> live;
+  live.reserve(moved_blocks);
   std::vector<ChunkId> emptied_chunks;
   std::vector<ScannedVictim> emptied;
   double saved_blocks = moved_blocks > 0 ? -static_cast<double>(get_footprint(moved_blocks)) : 0;
@@ -179,7 +220,7 @@ Task<CollectionPass::Step> CollectionPass::take_step() {
     if (extent.blocks.get_count() == 0) extents.pop_back();
   }
   locked_->volume->get_runtime().count_event("gc.chunks_collected", emptied_chunks.size());
-  co_return Step{std::move(emptied_chunks), saved_blocks,
+  co_return Step{std::move(emptied_chunks), saved_blocks, divide_rounding_up(moved_blocks, chunk_blocks),
                  move_extents(locked_, std::move(live), std::move(emptied), can_use_reserve)};
 }
 
@@ -187,17 +228,17 @@ Task<CollectionPass::Step> CollectionPass::take_step() {
 Task<> CollectionPass::move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live,
                                     std::vector<ScannedVictim> emptied, bool can_use_reserve) {
   Volume& volume = *locked->volume;
-  co_await volume.wait_for_step(live.size() / 2);
-  co_await read_live_extents(volume, live);
-  co_await volume.wait_for_step(live.size());
-  std::erase_if(live, [](const LiveExtent& entry) { return entry.data.empty(); });
-  std::ranges::sort(live, {}, [](const LiveExtent& entry) { return entry.extent.blocks.first; });
-  std::vector<Task<Result<>>> relocations;
+  co_await read_in_bursts(volume, live);
+  live = co_await sort_readable_extents(volume, std::move(live));
+  co_await volume.wait_for_step(live.size() / 4);
+  TaskScope relocations(volume.get_runtime());
   for (std::vector<LiveExtent>& moved :
        split_into_groups(std::move(live), volume.get_context().settings.chunk_blocks)) {
-    relocations.push_back(relocate_extents(volume, std::move(moved), can_use_reserve));
+    co_await relocations.join(get_burst_chunks(volume) - 1);
+    if (volume.get_phase() != Volume::Phase::kServing) break;
+    relocations.spawn(relocate_extents(volume, std::move(moved), can_use_reserve));
   }
-  co_await await_all(std::move(relocations));
+  co_await relocations.join();
   co_await delete_dead_victims(volume, emptied);
 }
 

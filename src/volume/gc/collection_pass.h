@@ -22,12 +22,15 @@ struct LockedVolume {
 
 class CollectionPass {
  public:
-  // The blocks of a step are in memory together, and are sorted by address.
-  static constexpr uint64_t kChunksPerStep = 2;
+  // The blocks of a step are in memory together, and are sorted by address. The larger the step, the narrower the
+  // addresses of each new chunk, and the sooner a sequential overwrite frees it.
+  static constexpr uint64_t kMinChunksPerStep = 2;
+  static constexpr uint64_t kMaxChunksPerStep = 8;
 
   struct Step {
     std::vector<ChunkId> emptied_chunks;
-    double saved_blocks = 0;  // Negative if a victim is only begun.
+    double saved_blocks = 0;   // Negative if a victim is only begun.
+    uint64_t chunk_count = 0;  // That it writes.
     Task<> task;
   };
 
@@ -37,7 +40,7 @@ class CollectionPass {
 
   // Also true when the volume is needed for something else.
   bool is_finished() const;
-  Task<Step> take_step();
+  Task<Step> take_step(uint64_t max_chunk_count);
   // For a finished pass. If only a merge has ended it, this lets the merge commit, and returns the new lock under
   // which the pass goes on. Otherwise it returns null, and the pass must not be used again.
   Task<std::shared_ptr<LockedVolume>> resume_after_merge();
@@ -45,8 +48,8 @@ class CollectionPass {
  private:
   static Task<> move_extents(std::shared_ptr<LockedVolume> locked, std::vector<LiveExtent> live,
                              std::vector<ScannedVictim> emptied, bool can_use_reserve);
-  Task<> refresh_victims();
-  uint64_t choose_step_blocks(bool can_use_reserve);
+  Task<> refresh_victims(uint64_t max_blocks);
+  uint64_t choose_step_blocks(uint64_t max_blocks, bool can_use_reserve);
 
   std::shared_ptr<LockedVolume> locked_;
   std::deque<ScannedVictim> victims_;

@@ -19,7 +19,9 @@ constexpr double kFullClusterSpeedup = 8;
 constexpr double kMinBudgetFreeFraction = 0.01;
 constexpr double kMinBudgetStoredChunks = 320;
 constexpr double kMinBudgetChunks = 4;
-constexpr size_t kMaxConcurrentSteps = 8;
+// The backlog grows by a step's size while the step takes as much space. Larger steps would delay writes.
+constexpr uint64_t kStepsPerBudget = 4;
+constexpr uint64_t kMaxChunksInFlight = 16;
 constexpr size_t kItemsPerYield = 512;
 // These keep the ranking and the index scans to a few percent of a core.
 constexpr Duration kRoundDurationPerItem = 5us;
@@ -95,6 +97,7 @@ Task<Selection> GarbageCollector::select_chunks(Volume& volume, double min_score
     if (count % kItemsPerYield == 0) co_await yield_to_io();
   }
   Selection selection = selector.take_selection();
+  selection.is_being_overwritten = volume.get_overwrite_detector().is_overwriting(index.get_live_blocks(), now);
   history.examination.reset();
   if (selection.victims.empty() && !may_change) history.examination = examination;
   co_return selection;
@@ -127,7 +130,9 @@ Task<std::vector<GarbageCollector::Proposal>> GarbageCollector::rank_volumes() {
     co_await yield_to_io();
   }
   stored_blocks_ = stored_blocks;
-  std::ranges::stable_sort(proposals, std::greater(), [](const Proposal& entry) { return entry.selection.score; });
+  std::ranges::stable_sort(proposals, std::greater(), [](const Proposal& entry) {
+    return std::pair(get_paced_score(entry.selection), entry.selection.score);
+  });
   co_return proposals;
 }
 
@@ -143,11 +148,12 @@ double GarbageCollector::get_space_budget_blocks() const {
 // Returns false at the deadline, and once the pass, if any, is finished.
 Task<bool> GarbageCollector::wait_until_due(const Selection& selection, TimePoint deadline,
                                             const CollectionPass* pass) {
-  const bool is_sparse = get_utilization(selection.victims.front()) <= kMinCollectionThreshold;
+  const bool is_sparse =
+      !selection.is_being_overwritten && get_utilization(selection.victims.front()) <= kMinCollectionThreshold;
   while (pass == nullptr || !pass->is_finished()) {
     const TimePoint now = context_.services.runtime.now();
     const double free_fraction = context_.services.chunks.get_free_fraction();
-    const double ratio = get_reclaim_ratio(selection.score, free_fraction);
+    const double ratio = get_reclaim_ratio(get_paced_score(selection), free_fraction);
     const double idle_factor = std::max(get_idle_factor(ratio), is_sparse ? 1.0 : 0.0);
     context_.pacer.set_pace({.reclaim_ratio = ratio,
                              .idle_blocks_per_second = idle_factor * kIdleReclaimBlocksPerSecond,
@@ -170,10 +176,15 @@ void GarbageCollector::defer_chunk(const ChunkId& id) {
 
 Task<> GarbageCollector::run_step(CollectionPass::Step step) {
   context_.pacer.begin_collection(step.saved_blocks);
+  const uint64_t chunk_count = std::max(step.chunk_count, CollectionPass::kMinChunksPerStep);
+  moving_chunk_count_ += chunk_count;
+  if (chunk_count > CollectionPass::kMinChunksPerStep) context_.services.runtime.count_event("gc.large_step_started");
   for (const ChunkId& id : step.emptied_chunks) defer_chunk(id);
   co_await step.task;
   for (const ChunkId& id : step.emptied_chunks) defer_chunk(id);
+  moving_chunk_count_ -= chunk_count;
   context_.pacer.end_collection(step.saved_blocks);
+  if (!context_.pacer.has_excess_backlog()) context_.gc_caught_up.notify_all();
 }
 
 Task<Result<CollectionPass>> GarbageCollector::start_pass(std::shared_ptr<Volume> volume,
@@ -202,10 +213,15 @@ Task<> GarbageCollector::run_pass(std::shared_ptr<Volume> volume, const Selectio
       histories_[volume->get_id()].lock = locked;
       continue;
     }
-    const double step_blocks = CollectionPass::kChunksPerStep * context_.settings.chunk_blocks;
-    co_await steps.join(std::min(static_cast<size_t>(get_space_budget_blocks() / step_blocks), kMaxConcurrentSteps) -
-                        1);
-    steps.spawn(run_step(co_await pass->take_step()));
+    const uint64_t budget_chunks = static_cast<uint64_t>(get_space_budget_blocks()) / context_.settings.chunk_blocks;
+    const uint64_t step_chunks = std::clamp(budget_chunks / kStepsPerBudget, CollectionPass::kMinChunksPerStep,
+                                            CollectionPass::kMaxChunksPerStep);
+    // The steps of a short pass are smaller, so more of them fit.
+    while (steps.get_task_count() > 0 &&
+           moving_chunk_count_ + step_chunks > std::min(budget_chunks, kMaxChunksInFlight)) {
+      co_await steps.join(steps.get_task_count() - 1);
+    }
+    steps.spawn(run_step(co_await pass->take_step(step_chunks)));
   }
   volume->get_bookkeeping().request_prompt_resolution();
 }
@@ -230,7 +246,7 @@ Task<> GarbageCollector::merge_short_chunks() {
       if (victims.empty()) continue;
       Result<CollectionPass> pass = co_await start_pass(volume, std::move(victims), false);
       while (pass && !pass->is_finished()) {
-        CollectionPass::Step step = co_await pass->take_step();
+        CollectionPass::Step step = co_await pass->take_step(CollectionPass::kMinChunksPerStep);
         for (const ChunkId& id : step.emptied_chunks) defer_chunk(id);
         co_await step.task;
       }
@@ -252,6 +268,7 @@ Task<> GarbageCollector::run() {
     const TimePoint end_time = runtime.now() + get_round_duration();
     if (proposals.empty()) {
       context_.pacer.set_pace({}, runtime.now());
+      context_.gc_caught_up.notify_all();
       const bool has_ample_space =
           get_collection_threshold(context_.services.chunks.get_free_fraction()) == kMinCollectionThreshold;
       co_await sleep_for(has_ample_space ? kRelaxedInterval : kIdleInterval);

@@ -62,7 +62,8 @@ class GarbageCollector {
   std::map<VolumeId, History> histories_;
   uint64_t stored_blocks_ = 0;  // Of all volumes, as of the last round.
   uint64_t clock_blocks_ = 0;
-  size_t examined_count_ = 0;  // Volumes and chunks of the last round.
+  uint64_t moving_chunk_count_ = 0;  // Of the paced steps in flight.
+  size_t examined_count_ = 0;        // Volumes and chunks of the last round.
   TimePoint start_time_ = context_.services.runtime.now();
   ShortChunkMerger merger_{context_};
   PlaintextMigrator migrator_{context_};

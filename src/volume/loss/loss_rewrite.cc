@@ -96,7 +96,7 @@ Task<Result<>> replace_data_chunks(std::shared_ptr<Volume> volume, const LossFin
   }
   CO_ASSIGN_OR_RETURN(CollectionPass pass, co_await CollectionPass::start(locked, std::move(victims), false));
   while (!pass.is_finished()) {
-    CollectionPass::Step step = co_await pass.take_step();
+    CollectionPass::Step step = co_await pass.take_step(CollectionPass::kMinChunksPerStep);
     co_await step.task;
   }
   volume->get_runtime().count_event("loss.data_chunks_replaced");

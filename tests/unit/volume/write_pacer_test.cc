@@ -44,6 +44,21 @@ TEST(WritePacerTest, DelayGrowsWithTheBacklogAndEndsWhenGcHasNoVictims) {
   EXPECT_EQ(get_burst_delay(pacer, 0.5), Duration());
 }
 
+TEST(WritePacerTest, ReservedDelayEndsWithThePressure) {
+  WritePacer pacer;
+  pacer.set_pace(kPace, TimePoint());
+  pacer.record_chunk(2000, false);
+  pacer.reserve_write(1024, 0.5, TimePoint());
+  ASSERT_GT(pacer.reserve_write(1, 0.5, TimePoint()), 100ms);
+  pacer.begin_collection(1000);
+  EXPECT_TRUE(pacer.has_excess_backlog());
+  pacer.end_collection(1000);
+  EXPECT_FALSE(pacer.has_excess_backlog());
+  EXPECT_EQ(pacer.reserve_write(1, 0.5, TimePoint()), Duration());
+  pacer.record_chunk(10, false);
+  EXPECT_EQ(pacer.reserve_write(1, 0.5, TimePoint()), Duration());
+}
+
 TEST(WritePacerTest, AFullJournalDelaysAWriteFarLessThanItsTimeout) {
   EXPECT_EQ(get_burst_delay({}, 0.75), Duration());
   EXPECT_GT(get_burst_delay({}, 0.9), Duration());
