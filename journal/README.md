@@ -29,6 +29,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Chunk writes: fences, stragglers and full disks](design/chunk_writes.md)
 - [Clients that are gone, or only seem to be](design/fencing.md)
 - [Code sparse batches 3+9, and acknowledge them without a marker](design/low-rate-batches.md)
+- [A small batch still waits for the one in flight, and dense batches stay 8+4](design/pipelined-batches.md)
 - [Comparing status with the disks in the simulator](design/status-monitor.md)
 - [Confirm a read with 5 members, fence 8, and skip the wait for the lease](design/read-confirmation.md)
 - [Connections stay open](design/idle-connections.md)
@@ -127,6 +128,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [The release check of 0.3.0](measurements/release-check-0.3.0.md)
 - [The soak](measurements/soak.md)
 - [Why the cloud load's benchmark has a write amplification of 4](measurements/cloud-load-amplification.md)
+- [The cloud load waits for cores, although some are idle](measurements/cloud-load-latency.md)
 
 ## Bugs and reviews
 

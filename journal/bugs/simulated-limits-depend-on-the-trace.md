@@ -46,7 +46,7 @@ Work on speed changes messages all the time, and each change draws a new sample 
 |---|---|---|---|
 | `OverloadOfOneGatewayTest/Links` | 2 | 0.886 to 1.00 of the peak, median 0.956, against 0.9 | The spread of the measurement |
 | `SmallWritesDoNotWaitBehindMediumRequests/Links` | 1 | A p99 of 7.8 to 10.2 ms, median 9.1, against 10 | The same |
-| `SmallWritesDoNotWaitBehindLargeRequests/Disks` | 1 | A slowest write of 5.6 to 23.7 ms, median 13.6, against 20 | The same |
+| `SmallWritesDoNotWaitBehindLargeRequests/Disks` | 1 | A slowest write of 5.6 to 23.7 ms, median 13.6, against 20 | The same. Later half of the seeds missed, [until a burst of small reads was limited](small-reads-delayed-appends.md). |
 | `FaultDuringTheRebuildDoesNotSetItsPace/Frozen` | 1 | 38 to 43 s, and once no end | The rebuild had ended after 41 s. One range had a damage record for its fragment on the frozen machine, and stayed degraded until that returned. The record's origin was not traced. |
 | `LanesThatWereDrawnInARackOutage...` | 3 | | The test. It stopped three fixed racks of six, which in half of all clusters have 8 of the 15 holders, so no leader remained. It now stops those with the fewest, and passes 12 of 12 seeds. |
 | `VolumeThatIsDeletedDuringItsTakeoverIsForgotten` | 1 | | The test. It expected a handoff after exactly the idle time of 1 s. It failed 2 of 40 seeds, and fails none with a further second. |

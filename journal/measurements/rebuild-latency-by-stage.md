@@ -73,7 +73,7 @@ Another such VM, with prototypes behind switches, and one failure of 1.5 GB for 
 | All three | 143 | 13.8 | **3.1** |
 | All three, and smaller windows for links and disks | 140 | 11.0 | **3.1** |
 
-The prototype of the peak rule paced incoming links at 396 to 452 MB/s, although they carry 312, so it hardly paced them. Whether the rule that was merged does the same has not been measured.
+The prototype of the peak rule paced incoming links at 396 to 452 MB/s, although they carry 312, so it hardly paced them.
 
 | `node`, 3,000 IOPS | Repair, GB/s | Append p99, ms | Busiest thread |
 |---|---|---|---|
@@ -81,6 +81,35 @@ The prototype of the peak rule paced incoming links at 396 to 452 MB/s, although
 | The peak rule, smaller disk windows, and 6 latency threads | 1.05 | 4.3 | **0.54** |
 | That, at 95% of the link | 1.09 | 4.9 | 0.53 |
 | 5 latency threads and 5 bulk threads | 0.94 | 10.7 | 0.60 |
+
+## Smaller windows
+
+A third VM, with 6 latency threads and the merged peak rule. One run for each row. A window's allowance for busy threads was limited to the given time, and "yield" is that of bulk threads every 0.2 ms.
+
+| `node`, 3,000 IOPS | Repair, GB/s | Append p99, ms | In the node | Incoming link | Busiest thread | Disk window, KiB |
+|---|---|---|---|---|---|---|
+| Unchanged | 1.04 | 3.5 | 2.7 | 0.4 | 0.53 | 281 |
+| Yield | 1.01 | 4.7 | 2.7 | 2.0 | 0.54 | 301 |
+| Yield, and no allowance for disks | 1.02 | 4.3 | 2.2 | 2.4 | 0.55 | 219 |
+
+| `quarter-rate` | Projected, s | Reads' p99, ms | Writes' p99 | An append in the node, p99 | Incoming links paced at, MB/s |
+|---|---|---|---|---|---|
+| Unchanged | 134 | 8.7 | 17.9 | 6.9 | 451 |
+| Disks 0.5 ms | 143 | 9.5 | 21.5 | 6.4 | 434 |
+| That, and links 1.5 ms | 143 | 10.0 | 22.5 | 3.5 | 437 |
+| The same three with yield | 200, 141, 154 | 7.7, 11.5, 10.5 | 17.4, 23.6, 23.0 | 5.9, 8.7, 8.7 | 377, 480, 460 |
+
+The journal's [options](../design/pipelined-batches.md) alternated during these failures. The earlier 11.0 ms with smaller windows did not repeat, so **that change was not made.**
+The links carry 312 MB/s, so the merged peak rule did not pace incoming links either.
+
+On one node, an append's two commits alone exceed the target of 2 ms, also without any allowance. A second open segment for each disk would remove one of them, and was not built.
+
+What delays the slowest appends of `quarter-rate` was not found. Two suspects were cleared on a busy host, at the full bandwidth:
+
+| Suspect | Measured |
+|---|---|
+| After a switch of lanes, segments grow from 64 KiB, and each may wait for the catalog | 1 of 260 openings waited |
+| A long step of a main thread | At most 1.2 ms of processor time in a node, and 8 ms in the gateway that evacuates a lane |
 
 ## What followed
 
