@@ -24,6 +24,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Small requests cost what their packets cost](design/packet-cost.md)
 - [Back-pressure](design/back-pressure.md)
 - [Background pieces are paced below a link's measured capacity](design/link-pacing.md)
+- [Bulk threads yield their cores](design/yielding-bulk-threads.md)
 - [Checking what is decoded](design/end-to-end-checksums.md)
 - [Choosing the erasure code](design/codes.md)
 - [Chunk writes: fences, stragglers and full disks](design/chunk_writes.md)

@@ -109,7 +109,7 @@ Idle VM, 1.5 GiB lost, one failure each.
 | 1, `SCHED_BATCH`, 5 ms slice | 1.80 s | 4.6 and 5.2 ms |
 | 1, default policy and slice | 1.98 s | 5.5 and 6.5 ms |
 
-The long slice seems to help; the policy is within the noise. `SCHED_IDLE` would also let any other process stop flushes.
+The long slice seemed to help, and was later [replaced by yielding](yielding-bulk-threads.md). The policy is within the noise. `SCHED_IDLE` would also let any other process stop flushes.
 
 ## Handshakes
 

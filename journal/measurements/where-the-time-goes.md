@@ -136,7 +136,7 @@ Neither has a tail worth moving: the last tenth of the bytes takes 10% and 18% o
 | Its append p99, ms | 2.7, 24.8, 18.7 | 6.4, 5.9, 6.6 |
 
 The median time is 0.78 of 0.2.0's, after 0.90 above. [The estimates](../design/repair-processor-cost.md) from a busy host, 260 s and 3.1 GB/s, were too hopeful. **The median p99 is twice that of 0.2.0.** The changes were not timed one by one.
-Larger batches keep a bulk thread busy for longer, and single runs with forced batches of 4 and 7 chunks had p99s of 19 to 41 ms for reads, so they are the first suspect. Reads that wait for a due batch, and the pacer's higher estimate, are the others.
+Larger batches keep a bulk thread busy for longer, and single runs with forced batches of 4 and 7 chunks had p99s of 19 to 41 ms for reads, so they are the first suspect. Reads that wait for a due batch, and the pacer's higher estimate, are the others. [The cause](../design/yielding-bulk-threads.md) was that requests waited for the time slices of bulk threads.
 
 ## Mistakes
 

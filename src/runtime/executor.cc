@@ -47,6 +47,7 @@ void Executor::run_until_idle() {
   Executor* const previous_executor = std::exchange(current_executor, this);
   iteration_start_time = current_time;
   size_t extra_poll_count = 0;
+  TimePoint resume_time = current_time;
   while (has_runnable()) {
     if (runnable_.empty() && extra_poll_count < max_extra_poll_count_) {
       ++extra_poll_count;
@@ -56,8 +57,18 @@ void Executor::run_until_idle() {
     Waiter& waiter = runnable_.front();
     runnable_.pop_front();
     waiter.handle.resume();
+    if (yield_interval_ > 0s) resume_time = yield_if_due(resume_time);
   }
   current_executor = previous_executor;
+}
+
+TimePoint Executor::yield_if_due(TimePoint start_time) {
+  const TimePoint end_time = now();
+  run_time_since_yield_ += end_time - start_time;
+  if (run_time_since_yield_ < yield_interval_) return end_time;
+  run_time_since_yield_ = 0s;
+  yield_processor();
+  return now();
 }
 
 }  // namespace strew

@@ -63,6 +63,9 @@ class Executor {
   // Up to this many times in a loop iteration, I/O that has completed meanwhile is handled before the deferred
   // coroutines run. That enlarges the batches of a saturated loop, and costs an idle one nothing.
   void set_max_extra_poll_count(size_t count) { max_extra_poll_count_ = count; }
+  // The loop then calls yield_processor() between two coroutines whenever they have run for interval in total. The
+  // default of 0 disables that.
+  void set_yield_interval(Duration interval) { yield_interval_ = interval; }
 
   // For awaitables.
   void schedule(Waiter& waiter);
@@ -76,10 +79,17 @@ class Executor {
   TimePoint get_next_deadline() const { return timers_.empty() ? kNoDeadline : timers_.begin()->deadline; }
   // Wakes the waiters of I/O that has completed, without waiting.
   virtual void poll_ready_io() {}
+  // Lets a thread that waits for this thread's core run.
+  virtual void yield_processor() {}
 
  private:
+  // Counts the time since start_time as run time. Returns the start time of the next coroutine.
+  TimePoint yield_if_due(TimePoint start_time);
+
   size_t thread_index_;
   size_t max_extra_poll_count_ = 0;
+  Duration yield_interval_{};
+  Duration run_time_since_yield_{};
   IntrusiveList<Waiter> runnable_;
   IntrusiveList<Waiter> deferred_;
   boost::intrusive::multiset<Waiter, boost::intrusive::constant_time_size<false>> timers_;

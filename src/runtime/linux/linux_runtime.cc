@@ -18,6 +18,9 @@ namespace {
 
 // The ring's timeout does not advance during a system suspend. This bounds how late a timer fires after one.
 constexpr Duration kMaxPollTimeout = 1s;
+// Linux often lets a running thread keep its core until the next tick, whatever its policy and time slice. A client
+// request needs many wake-ups, so bulk threads yield (journal/design/yielding-bulk-threads.md).
+constexpr Duration kBulkYieldInterval = 200us;
 
 uint64_t generate_seed() {
   std::random_device device;
@@ -53,6 +56,8 @@ Executor& LinuxRuntime::start_worker_loop(size_t thread_index) {
     if (!ring) abort_on_violation(ring.error().message);
     LinuxRuntime runtime(std::move(*ring), name, thread_index);
     if (!is_bulk) runtime.poll_policy_ = policy;
+    // A yield may forfeit the rest of the time slice. With a long one, any busy thread would starve this one.
+    if (is_bulk && has_shortest_time_slice()) runtime.set_yield_interval(kBulkYieldInterval);
     started.set_value(&runtime);
     const auto wait_for_exit = [&]() -> Task<> { co_await loop.should_exit.wait(); };
     runtime.run_until_complete(wait_for_exit());
@@ -94,6 +99,8 @@ void LinuxRuntime::run_loop(Task<> task) {
     wait_for_event();
   }
 }
+
+void LinuxRuntime::yield_processor() { std::this_thread::yield(); }
 
 void LinuxRuntime::wait_for_event() {
   const TimePoint start_time = now();

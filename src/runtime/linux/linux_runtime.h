@@ -72,6 +72,7 @@ class LinuxRuntime : public Runtime {
   Executor& start_worker_loop(size_t thread_index) final;
   void call_on_worker_loop(size_t thread_index, Function function) final;
   void poll_ready_io() final { ring_->poll_if_ready(); }
+  void yield_processor() final;
   void run_loop(Task<> task);
   // Returns after a completion or at the next timer.
   void wait_for_event();

@@ -8,6 +8,23 @@
 #include <thread>
 
 namespace strew {
+namespace {
+
+constexpr uint64_t kShortestSliceNs = 100'000;
+
+// struct sched_attr, which glibc 2.36 does not declare.
+struct SchedulingAttributes {
+  uint32_t size = 48;
+  uint32_t policy = 0;
+  uint64_t flags = 0;
+  int32_t nice = 0;
+  uint32_t priority = 0;
+  uint64_t slice_ns = 0;
+  uint64_t deadline_ns = 0;
+  uint64_t period_ns = 0;
+};
+
+}  // namespace
 
 sigset_t block_signals(std::initializer_list<int> signal_numbers) {
   sigset_t signals{};
@@ -35,21 +52,18 @@ void raise_resource_limits() {
   }
 }
 
-// SCHED_BATCH never preempts on waking. From Linux 6.12, a thread with a shorter slice preempts one with a longer
-// slice.
+// SCHED_BATCH never preempts on waking.
 void configure_bulk_thread() {
   ::pthread_setname_np(::pthread_self(), "strew-bulk");
-  struct {
-    uint32_t size = 48;
-    uint32_t policy = SCHED_BATCH;
-    uint64_t flags = 0;
-    int32_t nice = ::getpriority(PRIO_PROCESS, 0);
-    uint32_t priority = 0;
-    uint64_t slice_ns = 5'000'000;
-    uint64_t deadline_ns = 0;
-    uint64_t period_ns = 0;
-  } attributes;  // struct sched_attr, which glibc 2.36 does not declare.
+  const SchedulingAttributes attributes{
+      .policy = SCHED_BATCH, .nice = ::getpriority(PRIO_PROCESS, 0), .slice_ns = kShortestSliceNs};
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+bool has_shortest_time_slice() {
+  SchedulingAttributes attributes;
+  return ::syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) == 0 &&
+         attributes.slice_ns == kShortestSliceNs;
 }
 
 void configure_latency_thread() { ::pthread_setname_np(::pthread_self(), "strew-latency"); }
