@@ -12,6 +12,8 @@ none of that code read it, and built the states below on real processes on a bus
 | `volume export` | On a file system without `RENAME_NOREPLACE`, such as NFS, it failed after the whole copy. The error was injected; no NFS server was used. `-` created a file of that name. | Fixed: a hard link, and a refusal |
 | `snapshot receive` | **A completed first copy went to the trash,** in 2 of 133 races of two or three commands. An abort or a second receiver had found the scratch volume, and deleted it by its export name, which survives the rename. | Fixed: it fences the volume, and deletes it only if it still has the scratch name (`test_abort_keeps_a_first_copy_that_completes_meanwhile`). |
 | Sweep | Found by `test_volume_model.py`: repair copied a deleted volume's fragments from nodes that had not pulled the deletion to one that had. They stayed until the rotation came, 592 s later in a small cluster and days in a large one. It fits the 12 MB that [the last review](review-of-reload-groups-and-tenants.md) could not explain. | Fixed: a node applies each deletion again after a minute. A first version also did so after a change of leader, when a forced recovery may have brought the volume back. |
+| Soak | A gateway's block cache kept the blocks of deleted clones up to its limit, 10.7 MB for each cycle of the soak. | Fixed: a volume that leaves frees the blocks that only it has read. Clones that never run at the same time then share nothing. |
+| Soak | Controllers grew from 15 to 60-83 MB. d82c1799 had enabled the threads' caches of freed blocks again, [which the first soak had disabled](../measurements/soak.md). | Fixed: 26 instead of 49 MB after 4 cycles. The cost in the leader's processor time was not measured. |
 | Known issues | Seven rows had no test that is expected to fail. | Each has one. |
 
 ## Tried without a finding

@@ -444,7 +444,6 @@ Result<> run_controller(const Config& config, const RoleOptions& options) {
   ASSIGN_OR_RETURN(const auto runtime, create_runtime(config, settings.name, options));
   warn_about_plaintext_etcd(*runtime, config);
   delay_page_release();
-  is_block_cache_enabled = true;
   EtcdStore metadata(*runtime, {.endpoints = prefer_host(config.etcd_endpoints, settings.advertised_address),
                                 .tls_credentials = etcd_credentials});
   ApiServer api(*runtime, config.cluster_key, config.controller_addresses);

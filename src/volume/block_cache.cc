@@ -81,6 +81,13 @@ void BlockCache::start_read_ahead(VolumeId reader, std::span<const Extent> exten
   if (!load->keys.empty()) tasks_.spawn(run_load(load, load->keys.size() * kBlockBytes));
 }
 
+void BlockCache::remove_reader(VolumeId reader) {
+  if (first_readers_.erase(reader) == 0) return;
+  for (auto next = probationary_.begin(); next != probationary_.end();) {
+    if (const Entry& entry = *next++; entry.first_reader == reader) entries_.erase(Key(entry.key));
+  }
+}
+
 BlockCache::LoadedBlock BlockCache::add_to_load(const std::shared_ptr<Load>& load, const Extent& extent,
                                                 uint32_t block_index) {
   const uint64_t address = extent.blocks.first + block_index;
@@ -149,6 +156,7 @@ void BlockCache::retain_block(VolumeId reader, const Key& key, const Buffer& dat
   entry.key = key;
   entry.data = Buffer::copy_from(data.span());
   entry.first_reader = reader;
+  first_readers_.insert(reader);
   probationary_.push_back(entry);
 }
 

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include "chunk/chunk_store.h"
@@ -38,6 +39,8 @@ class BlockCache {
   Task<std::vector<BufferChain>> read_extents(VolumeId reader, std::span<const Extent> extents);
   // Does nothing while too much that was read ahead is unused.
   void start_read_ahead(VolumeId reader, std::span<const Extent> extents);
+  // Frees the blocks that only the volume reader has read.
+  void remove_reader(VolumeId reader);
 
   uint64_t get_retained_bytes() const { return entries_.size() * kEntryBytes; }
 
@@ -89,6 +92,7 @@ class BlockCache {
   IntrusiveList<Entry> protected_;
   size_t protected_count_ = 0;
   absl::node_hash_map<Key, Entry> entries_;
+  absl::flat_hash_set<VolumeId> first_readers_;  // Spares remove_reader the scan for most volumes.
   TaskScope tasks_;
 };
 

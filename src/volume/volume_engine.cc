@@ -42,6 +42,7 @@ void VolumeEngine::remove_volume(Volume& volume) {
   const auto entry = volumes_.find(volume.get_id());
   if (entry == volumes_.end() || entry->second.get() != &volume) return;
   snapshot_maintainer_.stop_watching(volume);
+  volume.get_context().block_cache.remove_reader(volume.get_id());
   index_maintainer_.retire_volume(std::move(volumes_.extract(entry).mapped()));
 }
 

@@ -59,6 +59,15 @@ class BlockCacheTest : public testing::Test {
   BlockCache cache{process, store, kCapacityBlocks* BlockCache::kEntryBytes};
 };
 
+TEST_F(BlockCacheTest, RemovalOfAReaderFreesOnlyTheBlocksThatNoOtherHasRead) {
+  expect_read(kClone, make_extent(0, 12));
+  expect_read(kOtherClone, make_extent(8, 8));
+  cache.remove_reader(kClone);
+  EXPECT_EQ(cache.get_retained_bytes(), 8 * BlockCache::kEntryBytes);
+  EXPECT_EQ(expect_read(kOtherClone, make_extent(8, 8)), 0);
+  EXPECT_EQ(expect_read(kOtherClone, make_extent(0, 8)), 8);
+}
+
 TEST_F(BlockCacheTest, ClonesReadOnlyTheBlocksThatNoneHasRead) {
   EXPECT_EQ(expect_read(kClone, make_extent(10, 10)), 10);
   EXPECT_EQ(expect_read(kOtherClone, make_extent(10, 10)), 0);
