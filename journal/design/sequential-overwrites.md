@@ -7,8 +7,8 @@ so a sequential pass empties no chunk until its end, and GC moved about half a b
 
 ## Roofline
 
-A moved MiB costs about 1.5 times the processor time of a client's fresh MiB, because it is read in scattered runs and has up to 256 extents. Without any GC an aged MiB would still cost a quarter more, for the extents
-that it replaces and the chunks that it deletes. Both figures are the slope and the intercept of the cluster's runs below. **So no GC policy can bring aged writes above 0.8 of fresh ones**, or near 1.5 times the peer's.
+By the slope between the old and new runs below, a moved MiB costs about twice the processor time of a client's fresh MiB. It is read in scattered runs, and has up to 256 extents.
+Its profile is flat: no function of ours has over 2%. So the rate over the fresh one is about 1 / (1 + 2m), with m blocks moved per block written. **Even m = 0 would only reach the fresh rate**, which is not 1.5 times the peer's.
 
 ## Options
 
@@ -41,7 +41,7 @@ The figures are blocks moved per block written. Each variant moves 0.99 to 1.01 
 - Sorted flushes gain most per chunk, but were not built. To sort 3 chunks, a volume must flush half of its memtable early, and a shorter journal [raises the cloud load's amplification](garbage-collection.md#the-bound-of-separation).
   A gateway with many volumes flushes under one chunk of each anyway.
 - Steps of 16 would double GC's memory, or leave one step in flight.
-- `compare_layouts` gives the cloud load 1.60 with steps of 8, against 1.60 to 1.62 with 2. So its target of 1.5 is still missed, for the reasons in that section.
+- `compare_layouts` gives the cloud load 1.60 with steps of 8, against 1.60 to 1.62 with 2. So its target of 1.5 is still missed.
 
 ## Design
 
@@ -50,3 +50,34 @@ The figures are blocks moved per block written. Each variant moves 0.99 to 1.01 
 - The cap applies to a volume whose writes have advanced through a 32nd of its data, and mostly still do. Capping for all large writes would be simpler, but random ones leave garbage that nothing frees.
 - Under the cap GC keeps 2.5 to 5% free, as it does anyway at 70% live data.
 - A delayed write resumes when the backlog is back within its allowance. At the highest pressure one write of 1 MiB reserves the longest delay, 250 ms, so a whole queue slept long after GC had caught up.
+
+## Results
+
+Old and new ran at the same time on the same 6 cores of an EPYC VM, at a load average of 55 to 120. Each had 16 disks of 512 MiB and one gateway, and `strew_load` checked every read, and all data at the end.
+The volumes were aged, read once, and overwritten once in address order at depth 8. On disks this small a step has about 4 chunks. It has 8 once a gateway's share of the free space is 256 MiB.
+
+| Two volumes at 70%, two passes of uniform 4 KiB writes, then 1 MiB writes | Old | New |
+|---|---|---|
+| Blocks moved per block written | 0.49; 0.50; 0.51 | 0.30; 0.31; 0.30 |
+| MiB/s | 450; 364; 293 | 541; 441; 337 |
+| MiB per CPU second | 160; 133; 113 | 198; 165; 135 |
+| The same, fresh | 280; 256; 260 | 278; 249; 270 |
+| p99, ms | 176; 287; 303 | 98; 121; 193 |
+| The aging: IOPS per core | 7,262; 7,061; 8,020 | 7,282; 7,051; 8,153 |
+| The aging: p99, ms | 30.7; 17.9; 15.1 | 30.2; 17.4; 14.6 |
+| Aged reads, MiB per CPU second | 256; 187; 180 | 258; 183; 182 |
+
+| Loads that it was not tuned to, with three volumes, one run each | Old | New |
+|---|---|---|
+| 60%, Zipf writes of 16 KiB, then 256 KiB writes: moved; IOPS | 0.23; 793 | 0.04; 855 |
+| 80%, uniform writes of 32 KiB, then 2 MiB writes: moved; IOPS | 0.79; 89 | 0.66; 89 |
+| The same: waits of blocked writes; the longest request, ms | 16; 826 | 123; 907 |
+| `bench.aging --disk-mib 512 --iops 3000`: chunk bytes per client byte, three intervals | 1.94; 1.84; 1.94 | 1.94; 1.89; 1.91 |
+
+- The gain is a fifth at 70%, and nothing at 80% on these disks, where 1% of free space allows only steps of 2. More writes wait for space there, probably because a resumed queue of 48 MiB is all of that percent.
+- **Steps of half the budget were too large.** They moved 0.20 to 0.24, against 0.39 with the cap alone. But two of four agings then had 17 and 31 waits of blocked writes, and three paced over 100, where the old code paced up to 65.
+  The backlog grows for as long as a step runs, while the step itself takes space, and both lower the budget. With a quarter, three agings blocked none and paced 0, 8 and 0.
+- Resuming early, by itself, took the p99 from 172 and 270 ms to 143 and 111, in runs at different times.
+- In the simulator's `AgedVolumeTest`, with steps of half the budget: 0.43 before, 0.39 with the steps alone, 0.15 with the cap alone, and 0.15 with both.
+- **A writer that covers its volume in well under a second gains nothing** (0.39 and 0.38 in that test without its delay), probably because dead chunks of the index base are found only every 100 ms.
+- Aged reads are unchanged. A chunk that spans an eighth of a volume still has no two neighboring blocks, so only [whole bands of addresses](aged-reads.md#decrypting-in-place-and-reads-of-several-mib) would help them.
