@@ -93,6 +93,9 @@ class JournalTable {
  private:
   using RenewalTimes = absl::flat_hash_map<JournalId, Duration>;
 
+  // A gateway is given a recovery, or a node's report of a renewal counts, for this long after its heartbeat.
+  static constexpr Duration kRecentPeriod = 1500ms;
+
   bool add_lane(wire::JournalRecord& record, const LaneRequirements& requirements);
   Duration get_silence(const Journal& journal) const { return detector_.get_observed_time() - journal.heartbeat_at; }
   void update_absences();
