@@ -20,7 +20,8 @@ constexpr long kHttpBadRequest = 400;
 constexpr size_t kMaxQuotedErrorBytes = 200;
 constexpr std::string_view kRangePath = "/v3/kv/range";
 constexpr size_t kKeysPerPage = 16'384;
-constexpr size_t kMaxListPartCount = 8;
+constexpr size_t kMaxListThreadCount = 8;
+constexpr size_t kMinPartKeyCount = 64;
 // An estimate of what etcd stores for a change besides its key and value.
 constexpr uint64_t kChangeOverheadBytes = 256;
 constexpr uint64_t kFirstCompactionDivisor = 64;
@@ -81,6 +82,28 @@ std::string get_prefix_end(std::string prefix) {
   return prefix;
 }
 
+using KeySpan = std::span<const MetadataEntry>;
+
+// etcd does not list the sizes of values, but those under one directory are alike. So each large directory is divided
+// among all threads: a thousandth of the keys, the pages of the placement map, can be most of the bytes.
+std::vector<KeySpan> divide_keys(KeySpan keys) {
+  const auto get_directory = [](std::string_view key) { return key.substr(0, key.rfind('/') + 1); };
+  std::vector<KeySpan> parts;
+  while (!keys.empty()) {
+    const auto is_in_other_directory = [&](const MetadataEntry& entry) {
+      return get_directory(entry.key) != get_directory(keys.front().key);
+    };
+    const size_t directory_key_count = std::ranges::find_if(keys, is_in_other_directory) - keys.begin();
+    const size_t part_key_count =
+        std::max(kMinPartKeyCount, divide_rounding_up(directory_key_count, kMaxListThreadCount));
+    for (size_t index = 0; index < directory_key_count; index += part_key_count) {
+      parts.push_back(keys.first(std::min(part_key_count, keys.size())));
+      keys = keys.subspan(parts.back().size());
+    }
+  }
+  return parts;
+}
+
 Json encode_transaction(const MetadataTransaction& transaction) {
   Json request = {{"compare", Json::array()}, {"success", Json::array()}};
   for (const auto& [key, revision, value] : transaction.preconditions) {
@@ -114,7 +137,7 @@ class EtcdStore::Client {
     credentials_ = credentials;
   }
 
-  // etcd's gateway encodes a response on one core, so the keys after the first page are divided among several requests.
+  // etcd's gateway encodes a response on one core, and one thread parses it, so the keys are divided among several.
   Result<std::vector<MetadataEntry>> list(const std::string& prefix) {
     Json request = {{"key", absl::Base64Escape(prefix.empty() ? std::string(1, '\0') : prefix)},
                     {"range_end", absl::Base64Escape(get_prefix_end(prefix))},
@@ -131,19 +154,7 @@ class EtcdStore::Client {
     request["keys_only"] = true;
     ASSIGN_OR_RETURN(const std::vector<MetadataEntry> keys, list_pages(request, kKeysPerPage));
     request.erase("keys_only");
-    const size_t part_key_count =
-        std::max(settings_.page_entry_count, divide_rounding_up(keys.size(), kMaxListPartCount));
-    std::vector<std::future<Result<std::vector<MetadataEntry>>>> parts;
-    for (size_t index = 0; index < keys.size(); index += part_key_count) {
-      request["key"] = absl::Base64Escape(keys[index].key);
-      request["range_end"] = absl::Base64Escape(keys[std::min(index + part_key_count, keys.size()) - 1].key + '\0');
-      parts.push_back(std::async(std::launch::async, &Client::list_pages, this, request, settings_.page_entry_count));
-    }
-    for (auto& part : parts) {
-      ASSIGN_OR_RETURN(std::vector<MetadataEntry> part_entries, part.get());
-      std::ranges::move(part_entries, std::back_inserter(entries));
-    }
-    return entries;
+    return list_parts(request, divide_keys(keys));
   }
 
   Result<std::vector<MetadataEntry>> read(std::span<const std::string> keys) {
@@ -207,6 +218,27 @@ class EtcdStore::Client {
   }
 
  private:
+  // Requires a request with a revision. The first error ends all threads.
+  Result<std::vector<MetadataEntry>> list_parts(const Json& request, const std::vector<KeySpan>& parts) {
+    std::vector<std::vector<MetadataEntry>> entries_by_part(parts.size());
+    std::atomic<size_t> next_index = 0;
+    const auto list_next_parts = [&](Json part_request) -> Result<> {
+      const ScopeExit end_other_threads([&] { next_index = parts.size(); });
+      for (size_t index = next_index++; index < parts.size(); index = next_index++) {
+        part_request["key"] = absl::Base64Escape(parts[index].front().key);
+        part_request["range_end"] = absl::Base64Escape(parts[index].back().key + '\0');
+        ASSIGN_OR_RETURN(entries_by_part[index], list_pages(part_request, settings_.page_entry_count));
+      }
+      return {};
+    };
+    std::vector<std::future<Result<>>> threads(std::min(parts.size(), kMaxListThreadCount));
+    for (auto& thread : threads) thread = std::async(std::launch::async, list_next_parts, request);
+    for (auto& thread : threads) RETURN_IF_ERROR(thread.get());
+    std::vector<MetadataEntry> entries;
+    for (auto& part_entries : entries_by_part) std::ranges::move(part_entries, std::back_inserter(entries));
+    return entries;
+  }
+
   // Requires a request with a revision.
   Result<std::vector<MetadataEntry>> list_pages(Json request, size_t max_entry_count) {
     std::vector<MetadataEntry> entries;

@@ -114,6 +114,24 @@ TEST_F(EtcdStoreTest, PagesOfAListShowOneRevisionWhileKeysChange) {
   EXPECT_THAT(entries, testing::Each(testing::Field(&MetadataEntry::revision, entries.front().revision)));
 }
 
+TEST_F(EtcdStoreTest, ListOfSmallAndLargeDirectoriesHasEachKeyOnceAndInOrder) {
+  start_members(1);
+  std::vector<std::string> keys;
+  for (size_t directory_index = 0; const size_t key_count : {1, 3, 700, 64, 65, 2, 130, 1}) {
+    for (size_t index = 0; index < key_count; ++index)
+      keys.push_back(fmt::format("k/{}/{:03}", directory_index, index));
+    ++directory_index;
+  }
+  for (MetadataTransaction transaction; const std::string& key : keys) {
+    transaction.changes.push_back({key, key});
+    if (transaction.changes.size() < MetadataTransaction::kMaxOperationCount && key != keys.back()) continue;
+    ASSERT_TRUE(run(store->commit(std::exchange(transaction, {}))));
+  }
+  std::vector<std::string> values;
+  for (const MetadataEntry& entry : get_value(run(store->list("k/")))) values.push_back(entry.value);
+  EXPECT_EQ(values, keys);
+}
+
 TEST_F(EtcdStoreTest, LargeValuesAfterSmallOnesAreListedInResponsesOfBoundedSize) {
   settings.page_bytes = 128 * kKiB;
   settings.max_response_bytes = 512 * kKiB;
