@@ -117,7 +117,7 @@ Task<Result<>> ClusterView::fetch_relayed_pages(const wire::GetClusterViewRespon
     wire::GetMapPageRequest request;
     request.set_term(reply.term());
     request.set_after_version(page_index * version_count);
-    request.set_last_version(request.after_version() + version_count);
+    request.set_last_version(std::min(request.after_version() + version_count, reply.relayed_version()));
     *request.mutable_relay_addresses() = route;
     const Result<wire::GetMapPageResponse> page = co_await fetch_map_page(rpc_, controller_, request);
     route = request.relay_addresses();
@@ -127,7 +127,7 @@ Task<Result<>> ClusterView::fetch_relayed_pages(const wire::GetClusterViewRespon
     complete_version = std::min(complete_version, request.after_version());
   };
   TaskScope fetches(runtime_);
-  for (uint64_t index = feed_.get_range_version() / version_count; index < complete_version / version_count; ++index) {
+  for (uint64_t index = feed_.get_range_version() / version_count; index * version_count < complete_version; ++index) {
     fetches.spawn(fetch_page(index));
     co_await fetches.join((is_loaded() ? kMaxPagesInFlight : kMaxFirstLoadPagesInFlight) - 1);
   }

@@ -17,6 +17,8 @@ constexpr uint64_t kEncodingCost = 4;
 constexpr uint64_t kRecentPageCount = 16;
 // Relays are used if the leader would otherwise send more ranges than this, were all gateways as far behind.
 constexpr uint64_t kMaxDirectRangeCount = 4'000'000;
+// The last page is relayed too, up to a multiple of this. From the leader it would be 1.5 GB for 8,000 gateways.
+constexpr uint64_t kRelayedVersionStep = 64;
 // A relay sends the whole disk table, so it is not used for less than this part.
 constexpr size_t kRelayedDiskTableDivisor = 8;
 constexpr Duration kRelayedDiskCursorLifetime = 1s;
@@ -125,7 +127,8 @@ void ViewPublisher::add_ranges(uint64_t range_version, wire::GetClusterViewRespo
   const uint64_t paged_version = map.get_version() / page_version_count_ * page_version_count_;
   if (range_version < paged_version && (lag_count > kRecentPageCount * page_version_count_ ||
                                         lag_count * response.journal_count() > kMaxDirectRangeCount)) {
-    response.set_relayed_version(paged_version);
+    response.set_relayed_version(
+        std::max(paged_version, map.get_version() / kRelayedVersionStep * kRelayedVersionStep));
     response.set_page_version_count(page_version_count_);
     response.set_has_more(true);
     return add_relay_routes(response);

@@ -67,6 +67,17 @@ TEST_F(ViewTest, LeaderSendsEachPageOnceForAllGateways) {
   EXPECT_GT(simulator.get_event_count("view.page_relayed"), 4 * page_count);  // Some came through two relays.
 }
 
+TEST_F(ViewTest, MostOfAPartialLastPageIsRelayedToo) {
+  controller_settings.placement.ranges_per_disk = 480;
+  controller_settings.placement.ranges_per_page = 128;
+  start_cluster(70, 1);
+  ClusterView view(client_process, client_rpc, leader_client);
+  expect_current_map(view);
+  ASSERT_EQ(view.get_map().get_version(), 21 * 128 + 112);
+  EXPECT_EQ(count_events("map_page_sent"), 22);
+  EXPECT_EQ(call(kGetClusterView, {}).value().relayed_version(), 21 * 128 + 64);
+}
+
 TEST_F(ViewTest, OutdatedPagesAndDeadRelaysGiveTheCurrentMap) {
   start_cluster(70, 1);
   ClusterView early_view(client_process, client_rpc, leader_client);
