@@ -7,16 +7,16 @@ namespace strew {
 
 inline constexpr Duration kNodeRelayTimeout = 1s;
 
+// Returns a random up disk, or null if there is none. The cost does not grow with the number of disks.
+const wire::DiskInfo* choose_relay_disk(Runtime& runtime, const ClusterView& view);
+
 // It tries one random node. Returns kUnavailable unless the leader has answered.
 template <typename Request, typename Response>
 Task<Result<Response>> query_through_node(Runtime& runtime, RpcClient& rpc, const ClusterView& view,
                                           Method<Request, Response> method, Request request) {
-  std::vector<const wire::DiskInfo*> disks;
-  for (const auto& [id, disk] : view.get_disks()) {
-    if (disk.state() == wire::DISK_UP) disks.push_back(&disk);
-  }
-  if (disks.empty()) co_return make_error(ErrorCode::kUnavailable, "no controller answers, and no node is known");
-  const std::string address = disks[runtime.generate_random() % disks.size()]->address();
+  const wire::DiskInfo* disk = choose_relay_disk(runtime, view);
+  if (disk == nullptr) co_return make_error(ErrorCode::kUnavailable, "no controller answers, and no node is known");
+  const std::string address = disk->address();
   auto reply = co_await rpc.call(method, address, request, {.timeout = kNodeRelayTimeout});
   if (reply) co_return std::move(reply->body);
   if (reply.error().code != ErrorCode::kNotFound) reply.error().code = ErrorCode::kUnavailable;

@@ -23,6 +23,8 @@ constexpr Duration kProbeTimeout = 1s;
 constexpr Duration kProbeRetryDelay = 100ms;
 constexpr Duration kMinBackoff = 100ms;
 constexpr Duration kMaxBackoff = 2s;
+// For the classes that no guest waits for. It equals kMaxBackoff in a small cluster.
+constexpr int kPollsPerMaxBackgroundBackoff = 8;
 
 // The other classes are periodic, or have handlers that return kBusy for reasons other than load.
 bool has_backoff(RequestClass request_class) {
@@ -74,11 +76,28 @@ Task<Result<Semaphore::Permit>> ControllerClient::wait_for_capacity(RequestPolic
 void ControllerClient::update_backoff(RequestClass request_class, bool is_refused) {
   ClassState& state = classes_[std::to_underlying(request_class)];
   Runtime& runtime = rpc_.get_runtime();
-  if (!is_refused) state.backoff = {};
+  if (is_refused) {
+    last_refusal_time_ = runtime.now();
+  } else {
+    state.backoff = {};
+  }
   if (!is_refused || !has_backoff(request_class) || runtime.now() < state.backoff_end_time) return;
-  state.backoff = std::clamp(2 * state.backoff, kMinBackoff, kMaxBackoff);
+  const bool is_background =
+      request_class == RequestClass::kDamageReport || request_class == RequestClass::kMaintenance;
+  state.backoff = std::clamp(2 * state.backoff, kMinBackoff,
+                             is_background ? kPollsPerMaxBackgroundBackoff * get_poll_interval() : kMaxBackoff);
   const Duration jitter(runtime.generate_random() % (state.backoff / 2).count());
   state.backoff_end_time = runtime.now() + state.backoff - jitter;
+}
+
+// The delay is below the callers' shortest timeout, so that their next call fails with kUnavailable too, and not kBusy.
+void ControllerClient::delay_next_calls(RequestClass request_class) {
+  const Duration max_delay = get_poll_interval() - kMinPollInterval;
+  if (max_delay == 0s || !has_backoff(request_class)) return;
+  Runtime& runtime = rpc_.get_runtime();
+  const Duration jitter(runtime.generate_random() % (max_delay / 2).count());
+  TimePoint& end_time = classes_[std::to_underlying(request_class)].backoff_end_time;
+  if (runtime.now() >= end_time) end_time = runtime.now() + max_delay - jitter;
 }
 
 Task<> ControllerClient::probe_peer(Peer& peer) {

@@ -4,6 +4,7 @@
 // The load on the leader does not grow with the number of gateways: the more journals the cluster view reports, the
 // less often each gateway polls, and the fewer calls about single volumes it has in flight. An overloaded leader
 // refuses a call with kBusy. The further calls of that RequestClass then back off here, so a caller may retry at once.
+// In a large cluster they also wait after a call that no controller has answered, since the leader may only be late.
 #pragma once
 
 #include <array>
@@ -61,11 +62,14 @@ class ControllerClient {
       if (leader_index_ == index) leader_index_ = (index + 1) % peers_.size();
       causes += fmt::format("; {}: {}", peer.address, reply.error().message);
     }
+    delay_next_calls(policy.request_class);
     co_return make_error(ErrorCode::kUnavailable, "no controller answers as the leader{}", causes);
   }
 
   void set_journal_count(uint32_t journal_count) { journal_count_ = journal_count; }
   Duration get_poll_interval() const { return compute_poll_interval(journal_count_); }
+  // When the leader last refused any call with kBusy.
+  TimePoint get_last_refusal_time() const { return last_refusal_time_; }
   // The least time between a gateway's reports of a volume's rates, traffic and usage. 0 in a small cluster.
   Duration get_volume_report_interval() const;
 
@@ -86,6 +90,7 @@ class ControllerClient {
   Task<Result<Semaphore::Permit>> admit_call(RequestPolicy policy, Duration timeout);
   Task<Result<Semaphore::Permit>> wait_for_capacity(RequestPolicy policy);
   void update_backoff(RequestClass request_class, bool is_refused);
+  void delay_next_calls(RequestClass request_class);
   Task<> probe_peer(Peer& peer);
   bool should_skip(const Peer& peer) const;
 
@@ -107,6 +112,7 @@ class ControllerClient {
   size_t leader_index_ = 0;
   uint64_t epoch_ = 0;
   uint32_t journal_count_ = 0;
+  TimePoint last_refusal_time_ = TimePoint::min();
   std::array<ClassState, kRequestClassCount> classes_;
   std::optional<TaskScope> probes_;  // From the first call on.
 };

@@ -6,11 +6,13 @@
 namespace strew {
 namespace {
 
-constexpr Duration kOwnerLookupInterval = 50ms;
-constexpr Duration kNameLookupInterval = 200ms;
+// The intervals follow the poll interval, which is 250 ms in a small cluster and 1 s in the largest.
+constexpr int kOwnerLookupsPerPoll = 5;
+constexpr int kOwnerLookupsPerNameLookup = 4;
 constexpr int kRelayAttemptCount = 3;
-// From the loading of the view. A gateway that gets no journal by then can still forward.
-constexpr Duration kListingTimeout = 5s;
+// From the loading of the view, and from each refusal by the leader, whose queue lookups would only lengthen. A gateway
+// that gets no journal by then can still forward.
+constexpr int kPollsPerListingTimeout = 20;
 // A volume that is being taken over here is looked up only to notice its deletion, or another recoverer.
 constexpr int kPollsPerTakeoverLookup = 8;
 
@@ -24,8 +26,11 @@ VolumeLocator::VolumeLocator(Runtime& runtime, RpcClient& rpc, ControllerClient&
 
 Task<> VolumeLocator::end_startup() {
   co_await view_.wait_until_loaded();
-  const TimePoint deadline = runtime_.now() + kListingTimeout;
-  while (listings_.is_listing_expected() && co_await listings_.get_change_condition().wait(deadline)) {
+  for (const TimePoint load_time = runtime_.now(); listings_.is_listing_expected();) {
+    const TimePoint deadline = std::max(load_time, controller_.get_last_refusal_time()) +
+                               kPollsPerListingTimeout * controller_.get_poll_interval();
+    if (runtime_.now() >= deadline) break;
+    co_await listings_.get_change_condition().wait(deadline);
   }
   is_starting_ = false;
   listings_.get_change_condition().notify_all();
@@ -70,7 +75,7 @@ Task<Result<wire::VolumeRecord>> VolumeLocator::find_record(std::string name, Ti
     // An attached volume accepts connections while no controller answers.
     if (const VolumeLocation known = co_await locate_without_controller(request)) co_return known->volume();
     if (runtime_.now() >= deadline) co_return std::unexpected(location.error());
-    co_await sleep_for(kNameLookupInterval);
+    co_await sleep_for(kOwnerLookupsPerNameLookup * get_lookup_interval());
   }
 }
 
@@ -82,7 +87,9 @@ Task<bool> VolumeLocator::wait_for_takeover(VolumeId id, TimePoint previous_look
 }
 
 Task<> VolumeLocator::wait_for_next_lookup(TimePoint previous_lookup_time) {
-  co_await sleep_until(previous_lookup_time + kOwnerLookupInterval);
+  co_await sleep_until(previous_lookup_time + get_lookup_interval());
 }
+
+Duration VolumeLocator::get_lookup_interval() const { return controller_.get_poll_interval() / kOwnerLookupsPerPoll; }
 
 }  // namespace strew

@@ -31,6 +31,7 @@ class VolumeLocator {
 
  private:
   Task<> end_startup();
+  Duration get_lookup_interval() const;
 
   Runtime& runtime_;
   RpcClient& rpc_;
