@@ -5,6 +5,7 @@
 #include "controller/control_log/state_recovery.h"
 #include "controller/http/recovery_api.h"
 #include "controller/leader_term.h"
+#include "controller/request_gate.h"
 #include "controller/store/election.h"
 #include "protocol/api_methods.h"
 #include "protocol/conversions.h"
@@ -56,12 +57,12 @@ class Controller::State {
     DataKeyClient data_keys(rpc_, leader, settings_.data_key_store);
     TaskScope key_fetch(runtime_);
     key_fetch.spawn(data_keys.fetch_controller_copy());
-    for (;;) {
+    for (std::string restarted_name = settings_.name;; restarted_name.clear()) {
       Standby standby(runtime_, metadata_);
       TaskScope following(runtime_);
       following.spawn([&]() -> Task<> {
         if (std::exchange(has_rejected_copy_, false)) co_await sleep_for(kRejectedCopyDelay);
-        co_await standby.run();
+        co_await standby.run(restarted_name);
       });
       CO_ASSIGN_OR_RETURN(Leadership leadership, co_await election_.campaign([&] { return standby.has_state(); }));
       const Error cause = co_await lead(std::move(leadership), standby);
@@ -94,15 +95,25 @@ class Controller::State {
 
   template <typename Request, typename Response>
   void add_handler(Method<Request, Response> method) {
-    server_.add_handler(method, [this, method](Message<Request> request) -> Task<Result<Message<Response>>> {
-      if constexpr (std::is_same_v<Request, wire::NodeHeartbeatRequest>) {
-        may_resign_ = true;
-        if (validate_heartbeat(request.body)) nodes_.record_heartbeat(request.body);
-      } else if constexpr (std::is_same_v<Request, wire::ApiRequest>) {
-        if (api::is_recovery_request(request.body)) return handle_recovery_request(std::move(request.body));
-      }
-      return serve_request(method, std::move(request.body));
-    });
+    const auto handler = [this, method](Message<Request> request) {
+      auto serve = [this, method, body = std::move(request.body)]() mutable {
+        return route_request(method, std::move(body));
+      };
+      return gate_.pass_request(get_request_policy(method.number).request_class,
+                                runtime_.get_main_thread().run(std::move(serve)));
+    };
+    server_.add_handler(method, handler, nullptr, RpcServer::Affinity::kConnectionThread);
+  }
+
+  template <typename Request, typename Response>
+  Task<Result<Message<Response>>> route_request(Method<Request, Response> method, Request request) {
+    if constexpr (std::is_same_v<Request, wire::NodeHeartbeatRequest>) {
+      may_resign_ = true;
+      if (validate_heartbeat(request)) nodes_.record_heartbeat(request);
+    } else if constexpr (std::is_same_v<Request, wire::ApiRequest>) {
+      if (api::is_recovery_request(request)) return handle_recovery_request(std::move(request));
+    }
+    return serve_request(method, std::move(request));
   }
 
   template <typename Request, typename Response>
@@ -183,6 +194,7 @@ class Controller::State {
   ControllerSettings settings_;
   Election election_;
   RpcClient rpc_;
+  RequestGate gate_{runtime_};
   RpcServer server_;
   NodeDirectory nodes_{runtime_};
   std::optional<api::RecoveryOptions> pending_recovery_;

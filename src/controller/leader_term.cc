@@ -91,7 +91,9 @@ LeaderTerm::LeaderTerm(Runtime& runtime, const ControllerSettings& settings, Met
       rpc_(rpc),
       initial_control_version_(leadership.record.control_version()),
       state_(runtime, settings, metadata, rpc, nodes, std::move(leadership)),
-      tasks_(runtime) {}
+      tasks_(runtime) {
+  state_.placement.set_busy_predicate([this] { return admission_.is_busy(); });
+}
 
 Task<Error> LeaderTerm::run(Task<Result<DecodedState>> read_state) {
   tasks_.spawn([this]() -> Task<> { end(co_await state_.store.run()); });
@@ -118,8 +120,10 @@ Task<> LeaderTerm::load_and_tick(Task<Result<DecodedState>> read_state) {
   for (TimePoint recorded_at = runtime_.now(); state_.store.check_current();) {
     co_await sleep_for(FailureDetector::kTickInterval);
     const bool lacks_holders = !state_.store.get_holders().disks().empty() && !state_.replicator.is_quorum_appending();
-    duration_without_holders_ = lacks_holders ? duration_without_holders_ + FailureDetector::kTickInterval : 0s;
     state_.detector.tick(is_serving(), admission_.is_overloaded());
+    // An overloaded leader delays its own calls to the holders.
+    const Duration counted_time = state_.detector.get_overload_pause() > 0s ? 0s : FailureDetector::kTickInterval;
+    duration_without_holders_ = lacks_holders ? duration_without_holders_ + counted_time : 0s;
     state_.slowness.tick();
     state_.journals.tick();
     state_.owner_monitor.tick();
@@ -227,8 +231,9 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   drop_cloned_disks(request);
   // Evaluated again, because the delay and the dropped disks can each end the need to register.
   const bool is_registration = state_.registry.is_registration(request);
+  Semaphore::Permit registration_slot;
   if (is_registration) {
-    CO_RETURN_IF_ERROR(co_await verify_registration(request));
+    CO_ASSIGN_OR_RETURN(registration_slot, co_await verify_registration(request));
     CO_RETURN_IF_ERROR(state_.registry.check_rack_label(request));
   }
   // A disk takes its fences from its first reply, and one that a running node has reopened commits no registration.
@@ -337,7 +342,8 @@ void LeaderTerm::drop_cloned_disks(wire::NodeHeartbeatRequest& request) {
 }
 
 // Start IDs have no order, so only the node itself can tell a restart from a late heartbeat of a dead process.
-Task<Result<>> LeaderTerm::verify_registration(const wire::NodeHeartbeatRequest& request) {
+// Returns the registration's slot. It is taken after the probe, so that unreachable nodes delay no others.
+Task<Result<Semaphore::Permit>> LeaderTerm::verify_registration(const wire::NodeHeartbeatRequest& request) {
   const auto get_start_id = [&] {
     const DiskRegistry::Machine* machine = state_.registry.find_machine(request);
     return machine != nullptr ? machine->record.start_id() : 0;
@@ -350,13 +356,14 @@ Task<Result<>> LeaderTerm::verify_registration(const wire::NodeHeartbeatRequest&
                          "the controller cannot reach machine {} at its advertised address {}: {}",
                          request.machine_name(), request.address(), reply.error().message);
   }
+  CO_ASSIGN_OR_RETURN(Semaphore::Permit slot, co_await admission_.admit_registration());
   const bool is_superseded = get_start_id() != previous_start_id && get_start_id() != request.start_id();
   if (reply->body.start_id() != request.start_id() || is_superseded) {
     runtime_.count_event("controller.stale_heartbeat_refused");
     co_return make_error(ErrorCode::kConflict, "another process than the sender answers at address {} of machine {}",
                          request.address(), request.machine_name());
   }
-  co_return {};
+  co_return std::move(slot);
 }
 
 Task<Result<wire::SyncDataKeysResponse>> LeaderTerm::handle(const wire::SyncDataKeysRequest& request) {

@@ -61,6 +61,9 @@ class LeaderTerm {
     const RequestKind kind = classify_request(request);
     Semaphore::Permit slot;
     if (kind != RequestKind::kStatus) {
+      if constexpr (std::is_same_v<Request, wire::GatewayHeartbeatRequest>) {
+        state_.journals.record_heartbeat_arrival(JournalId{request.journal()});
+      }
       CO_ASSIGN_OR_RETURN(slot, co_await admission_.admit_request(policy.request_class));
       CO_RETURN_IF_ERROR(co_await wait_for_usable_state(kind));
     }
@@ -109,7 +112,7 @@ class LeaderTerm {
   Task<Result<>> load(Task<Result<DecodedState>> read_state);
   Task<Result<wire::NodeHeartbeatResponse>> apply_heartbeat(wire::NodeHeartbeatRequest& request);
   Result<> check_control_version(const wire::NodeHeartbeatRequest& request);
-  Task<Result<>> verify_registration(const wire::NodeHeartbeatRequest& request);
+  Task<Result<Semaphore::Permit>> verify_registration(const wire::NodeHeartbeatRequest& request);
   void restore_active_version(ClusterVersion known_version);
   void drop_cloned_disks(wire::NodeHeartbeatRequest& request);
 

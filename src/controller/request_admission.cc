@@ -5,10 +5,17 @@
 namespace strew {
 namespace {
 
-constexpr Duration kRequestSlice = 20ms;
+// A commit takes at least one iteration of the event loop, so a long slice lowers the rate of commits.
+constexpr Duration kMinRequestSlice = 4ms;
+constexpr Duration kMaxRequestSlice = 20ms;
 // Half of the callers' shortest timeout. The other half is for the commit.
 constexpr Duration kQueueTimeout = 500ms;
 constexpr Duration kOverloadDelay = 250ms;
+// The leader is busy for kBusyPeriod after a request has waited for kBusyDelay.
+constexpr Duration kBusyDelay = 100ms;
+constexpr Duration kBusyPeriod = 1s;
+// Each stages three keys per disk, so these fill about 5 transactions.
+constexpr uint32_t kRegistrationSlotCount = 16;
 
 struct ClassLimits {
   uint32_t weight = 0;
@@ -24,9 +31,9 @@ constexpr ClassLimits get_limits(RequestClass request_class) {
     case RequestClass::kGatewayLiveness:
       return {.weight = 16};
     case RequestClass::kOwnership:
-      return {.weight = 8, .slot_count = 256};
+      return {.weight = 16, .slot_count = 256};
     case RequestClass::kClientRecord:
-      return {.weight = 4, .slot_count = 256};
+      return {.weight = 8, .slot_count = 256};
     case RequestClass::kPoll:
     case RequestClass::kOperator:
       return {.weight = 4};
@@ -44,7 +51,8 @@ Task<Result<Semaphore::Permit>> acquire_slot(Semaphore& slots) { co_return co_aw
 
 }  // namespace
 
-RequestAdmission::RequestAdmission(Runtime& runtime) : runtime_(runtime), tasks_(runtime) {
+RequestAdmission::RequestAdmission(Runtime& runtime)
+    : runtime_(runtime), registration_slots_(kRegistrationSlotCount), slice_(kMinRequestSlice), tasks_(runtime) {
   for (size_t index = 0; index < kRequestClassCount; ++index) {
     const uint32_t slot_count = get_limits(static_cast<RequestClass>(index)).slot_count;
     if (slot_count != 0) classes_[index].slots.emplace(slot_count);
@@ -54,11 +62,13 @@ RequestAdmission::RequestAdmission(Runtime& runtime) : runtime_(runtime), tasks_
 
 Task<Result<Semaphore::Permit>> RequestAdmission::admit_request(RequestClass request_class) {
   ClassState& state = classes_[std::to_underlying(request_class)];
-  const TimePoint deadline = runtime_.now() + kQueueTimeout;
+  const TimePoint arrival_time = runtime_.now();
+  const TimePoint deadline = arrival_time + kQueueTimeout;
   Result<Semaphore::Permit> slot;
   if (state.slots) slot = co_await await_with_deadline(acquire_slot(*state.slots), deadline);
   bool may_start = slot.has_value();
   if (may_start && request_class != RequestClass::kNodeLiveness) may_start = co_await wait_for_thread(state, deadline);
+  if (runtime_.now() - arrival_time >= kBusyDelay) last_delay_time_ = runtime_.now();
   if (!may_start) {
     runtime_.count_event("controller.request_shed");
     co_return make_error(ErrorCode::kBusy, "the leader is overloaded");
@@ -67,9 +77,21 @@ Task<Result<Semaphore::Permit>> RequestAdmission::admit_request(RequestClass req
   co_return std::move(slot);
 }
 
-bool RequestAdmission::is_overloaded() const {
-  return backlog_start_time_ && runtime_.now() - *backlog_start_time_ >= kOverloadDelay;
+// A node takes any error but kUnavailable as a refusal of its registration.
+Task<Result<Semaphore::Permit>> RequestAdmission::admit_registration() {
+  Result<Semaphore::Permit> slot =
+      co_await await_with_deadline(acquire_slot(registration_slots_), runtime_.now() + kQueueTimeout);
+  if (slot) co_return std::move(slot);
+  runtime_.count_event("controller.registration_deferred");
+  co_return make_error(ErrorCode::kUnavailable, "the leader is registering other machines");
 }
+
+bool RequestAdmission::is_overloaded() const {
+  return registration_slots_.has_waiters() ||
+         (backlog_start_time_ && runtime_.now() - *backlog_start_time_ >= kOverloadDelay);
+}
+
+bool RequestAdmission::is_busy() const { return is_overloaded() || runtime_.now() < last_delay_time_ + kBusyPeriod; }
 
 bool RequestAdmission::has_queued_requests() const {
   return std::ranges::any_of(classes_, [](const ClassState& state) { return !state.queue.empty(); });
@@ -79,7 +101,7 @@ bool RequestAdmission::has_queued_requests() const {
 bool RequestAdmission::is_slice_used() {
   const TimePoint now = runtime_.now();
   if (slice_start_time_ < now - get_loop_delay(now)) slice_start_time_ = now;
-  return now - slice_start_time_ > kRequestSlice;
+  return now - slice_start_time_ > slice_;
 }
 
 // Returns false at the deadline.
@@ -113,8 +135,10 @@ void RequestAdmission::start_next_request() {
 Task<> RequestAdmission::dispatch_requests() {
   while (true) {
     while (!backlog_start_time_) co_await request_queued_.wait();
+    const TimePoint yield_time = runtime_.now();
     co_await yield_to_io();
     co_await defer_until_idle();
+    slice_ = std::clamp(2 * (runtime_.now() - yield_time), kMinRequestSlice, kMaxRequestSlice);
     while (has_queued_requests() && !is_slice_used()) {
       start_next_request();
       co_await defer_until_idle();

@@ -3,8 +3,8 @@
 // Invariants:
 // - A request keeps its slot until its reply is committed, also if its caller has timed out. So the retries of a slow
 //   leader wait before they stage anything, and the backlog of commits, which every reply waits for, is bounded.
-// - Requests start for at most kRequestSlice in each iteration of the event loop, so that a burst delays neither the
-//   renewal of the lease nor the nodes' heartbeats, which never wait here.
+// - Requests start for a slice of each iteration of the event loop, so that a burst delays neither the commits nor the
+//   nodes' heartbeats, which never wait for the thread. The slice is twice as long as the other work, within limits.
 // - While requests wait for the thread, each class gets a share by its weight. So no class starves.
 // - A request that is refused has not started.
 #pragma once
@@ -24,8 +24,12 @@ class RequestAdmission {
 
   // Returns the request's slot, or kBusy well before the timeout of its caller.
   Task<Result<Semaphore::Permit>> admit_request(RequestClass request_class);
-  // Whether requests have been waiting for the thread for so long that heartbeats may be late.
+  // Returns the slot that a node's heartbeat needs to stage a registration, or kUnavailable.
+  Task<Result<Semaphore::Permit>> admit_registration();
+  // Whether heartbeats may be late, because requests have long been waiting for the thread, or nodes for a slot.
   bool is_overloaded() const;
+  // Whether any request has recently waited long, for the thread or for a slot.
+  bool is_busy() const;
 
  private:
   struct QueuedRequest : ListHook {
@@ -45,6 +49,9 @@ class RequestAdmission {
 
   Runtime& runtime_;
   std::array<ClassState, kRequestClassCount> classes_;
+  Semaphore registration_slots_;
+  TimePoint last_delay_time_ = TimePoint::min();
+  Duration slice_;
   TimePoint slice_start_time_;
   std::optional<TimePoint> backlog_start_time_;  // Set while requests wait for the thread.
   Condition request_queued_;

@@ -13,7 +13,7 @@ uint64_t count_foreign_writes(const Leadership& leader) { return leader.revision
 
 }  // namespace
 
-Task<> Standby::run() {
+Task<> Standby::run(std::string restarted_name) {
   uint64_t damaged_term = 0;  // Only a new leader reports the damage, so the state is not read again in this term.
   TimePoint load_time = runtime_.now();
   for (int64_t previous_revision = 0;; co_await sleep_for(kFollowInterval)) {
@@ -23,12 +23,16 @@ Task<> Standby::run() {
     if (!leader) continue;
     const bool is_renewed = previous_revision != 0 && previous_revision != leader->revision;
     previous_revision = leader->revision;
+    // After a power loss the former leader wins the election, but first waits some seconds for a standby.
+    const bool is_former_leader =
+        std::exchange(restarted_name, "") == leader->record.name() && estimate_load_time(leader->record) > 0s;
     if (state_) {
       (void)co_await advance_state(*leader);
-    } else if (leader->record.state_term() != leader->record.term()) {
+    } else if (!is_former_leader && leader->record.state_term() != leader->record.term()) {
       // The leader is starting, maybe after a power loss. It needs all of etcd's time until the gateways are back.
       load_time = runtime_.now() + estimate_load_time(leader->record);
-    } else if (is_renewed && runtime_.now() >= load_time && leader->record.term() != damaged_term) {
+    } else if (is_former_leader ||
+               (is_renewed && runtime_.now() >= load_time && leader->record.term() != damaged_term)) {
       Result<DecodedState> state = co_await load_state();
       if (!state && state.error().code != ErrorCode::kCorrupt) continue;
       if (!state || !check_state_integrity(state->stored.source.record, state->stored.image)) {

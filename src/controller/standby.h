@@ -27,8 +27,9 @@ class Standby {
  public:
   Standby(Runtime& runtime, MetadataStore& metadata) : runtime_(runtime), metadata_(metadata) {}
 
-  // Follows the leader until it is cancelled, or its state is taken.
-  Task<> run();
+  // Follows the leader until it is cancelled, or its state is taken. restarted_name is that of a controller whose
+  // process has just started, and otherwise empty.
+  Task<> run(std::string restarted_name);
   bool has_state() const { return state_.has_value(); }
   // Requires that this controller has just written leadership.
   Task<Result<DecodedState>> take_state(Leadership leadership);

@@ -31,6 +31,7 @@ class JournalTable {
     std::optional<wire::GatewayHeartbeatRequest> report;  // The last one, without usages and clients.
     ClientTable clients;
     Duration heartbeat_at{};
+    Duration arrival_at{};                // Of a heartbeat, even one that the leader has refused for its load.
     std::optional<Duration> writable_at;  // It last reported that it can write, or that a client write has succeeded.
     std::optional<Duration> located_at;   // A lookup of a volume has last returned its gateway.
     Duration assigned_at{};               // Its recoverer.
@@ -54,6 +55,7 @@ class JournalTable {
   Result<wire::JournalRecord> open_journal(const wire::OpenJournalRequest& request);
   Result<wire::JournalRecord> update_lanes(const wire::UpdateLanesRequest& request);
   Result<wire::JournalRecord> decide_journal(const wire::DecideJournalRequest& request);
+  void record_heartbeat_arrival(JournalId id);
   Result<wire::GatewayHeartbeatResponse> apply_gateway_heartbeat(wire::GatewayHeartbeatRequest request);
   Result<wire::MoveVolumesResponse> move_volumes(const wire::MoveVolumesRequest& request);
   Result<wire::LocateVolumeResponse> locate_volume(const wire::LocateVolumeRequest& request);
@@ -83,6 +85,8 @@ class JournalTable {
   // Returns kFenced unless the journal is open.
   Result<Journal*> get_open_journal(uint64_t id);
   bool is_gateway_up(const Journal& journal) const;
+  // As !is_gateway_up(), but the leader's own refusals and delays do not count against the gateway.
+  bool is_gateway_silent(const Journal& journal) const;
   bool has_lost_lease(const Journal& journal) const;
   // Whether 10 machines of one of its lanes report its gateway's renewals.
   bool reaches_write_quorum(const Journal& journal) const;
@@ -93,18 +97,30 @@ class JournalTable {
  private:
   using RenewalTimes = absl::flat_hash_map<JournalId, Duration>;
 
+  // Sorts from the best recoverer to the worst.
+  struct RecovererRank {
+    bool is_unwritable = false;
+    size_t recovery_count = 0;
+    uint64_t takeover_count = 0;
+    JournalId journal{};
+
+    auto operator<=>(const RecovererRank&) const = default;
+  };
+
   // A gateway is given a recovery, or a node's report of a renewal counts, for this long after its heartbeat.
   static constexpr Duration kRecentPeriod = 1500ms;
 
   bool add_lane(wire::JournalRecord& record, const LaneRequirements& requirements);
   Duration get_silence(const Journal& journal) const { return detector_.get_observed_time() - journal.heartbeat_at; }
+  Duration get_time_since_arrival(const Journal& journal) const;
   void update_absences();
   bool is_takeover_due(const Journal& journal) const;
   bool has_waiting_client(const Journal& journal) const;
   bool can_recover(const Journal& journal) const;
   size_t count_recoveries_in_progress(const Journal& recoverer) const;
   bool reports_renewal(MachineId machine, JournalId journal) const;
-  const Journal* choose_recoverer() const;
+  RecovererRank rank_recoverer(const Journal& journal) const;
+  std::set<RecovererRank> rank_recoverers() const;
   void assign_recoverer(Journal& journal, const Journal& recoverer, ChangeGroup group = {});
   void index_closed_journal(const Journal& journal);
   std::vector<JournalId> list_recovered_journals(JournalId recoverer) const;

@@ -7,7 +7,7 @@
 namespace strew {
 namespace {
 
-constexpr size_t kMaxAssignmentsPerTick = 64;  // Each examines all journals.
+constexpr size_t kMaxAssignmentsPerTick = 64;
 // A journal that no client waits for goes only to a recoverer with fewer takeovers in progress. One that has lasted
 // kStuckRecoveryPeriod no longer counts.
 constexpr size_t kMaxRecoveriesInProgress = 8;
@@ -29,6 +29,7 @@ void JournalTable::tick() {
   update_absences();
   size_t assignment_count = 0;
   bool are_recoverers_busy = false;
+  std::optional<std::set<RecovererRank>> ranks;
   for (auto& [id, journal] : journals_) {
     if (journal.is_open()) {
       if (!is_takeover_due(journal)) continue;
@@ -38,14 +39,18 @@ void JournalTable::tick() {
     }
     const bool is_limited = journal.is_open() && !has_waiting_client(journal);
     if (is_limited && are_recoverers_busy) continue;
-    const Journal* successor = choose_recoverer();
-    if (successor == nullptr) break;
-    if (is_limited && count_recoveries_in_progress(*successor) >= kMaxRecoveriesInProgress) {
+    if (!ranks) ranks = rank_recoverers();
+    if (can_recover(journal)) ranks->erase(rank_recoverer(journal));
+    if (ranks->empty()) break;
+    const Journal& successor = *find_journal(ranks->begin()->journal);
+    if (is_limited && count_recoveries_in_progress(successor) >= kMaxRecoveriesInProgress) {
       runtime_.count_event("controller.takeover_deferred");
       are_recoverers_busy = true;
       continue;
     }
-    assign_recoverer(journal, *successor);
+    ranks->erase(ranks->begin());
+    assign_recoverer(journal, successor);
+    ranks->insert(rank_recoverer(successor));
     if (++assignment_count == kMaxAssignmentsPerTick) break;
   }
   for (const JournalId id : std::set(closed_journals_)) delete_if_finished(id);
@@ -68,13 +73,26 @@ void JournalTable::update_absences() {
   absences_.update_counts(detector_.get_observed_time(), counts);
 }
 
+void JournalTable::record_heartbeat_arrival(JournalId id) {
+  const auto found = journals_by_id_.find(id);
+  if (found != journals_by_id_.end()) found->second->arrival_at = detector_.get_observed_time();
+}
+
+Duration JournalTable::get_time_since_arrival(const Journal& journal) const {
+  return detector_.get_observed_time() - std::max(journal.heartbeat_at, journal.arrival_at);
+}
+
+bool JournalTable::is_gateway_silent(const Journal& journal) const {
+  return !journal.is_open() || get_time_since_arrival(journal) >= settings_.gateway_timeout;
+}
+
 // A takeover ends the connections of a gateway that is only slow, so it starts early only for a client elsewhere.
 bool JournalTable::is_takeover_due(const Journal& journal) const {
   if (journal.report && has_waiting_client(journal)) {
-    return get_silence(journal) >= settings_.takeover_timeout && has_lost_lease(journal);
+    return get_time_since_arrival(journal) >= settings_.takeover_timeout && has_lost_lease(journal);
   }
-  return !is_gateway_up(journal) && !absences_.is_awaited(detector_.get_observed_time(), journal.report.has_value()) &&
-         has_lost_lease(journal);
+  return is_gateway_silent(journal) &&
+         !absences_.is_awaited(detector_.get_observed_time(), journal.report.has_value()) && has_lost_lease(journal);
 }
 
 bool JournalTable::has_waiting_client(const Journal& journal) const {
@@ -90,12 +108,12 @@ size_t JournalTable::count_recoveries_in_progress(const Journal& recoverer) cons
 
 Result<> JournalTable::start_takeover(JournalId id) {
   ASSIGN_OR_RETURN(Journal * journal, get_open_journal(std::to_underlying(id)));
-  const Journal* successor = choose_recoverer();
-  if (successor == nullptr || successor == journal) {
+  const std::set<RecovererRank> ranks = rank_recoverers();
+  if (ranks.empty() || ranks.begin()->journal == id) {
     return make_error(ErrorCode::kBusy, "no gateway is up to take over from gateway {}",
                       journal->record.gateway_name());
   }
-  assign_recoverer(*journal, *successor);
+  assign_recoverer(*journal, *find_journal(ranks.begin()->journal));
   return {};
 }
 
@@ -135,19 +153,19 @@ bool JournalTable::can_recover(const Journal& journal) const {
   return is_gateway_up(journal) && journal.report && get_silence(journal) <= kRecentPeriod;
 }
 
-// Prefers a gateway that can write, and then one with few recoveries now, and then in this term.
-const JournalTable::Journal* JournalTable::choose_recoverer() const {
-  std::map<uint64_t, size_t> recovery_counts;
-  for (const JournalId id : closed_journals_) ++recovery_counts[journals_.at(id).record.recoverer()];
-  const auto get_cost = [&](const Journal& journal) {
-    return std::tuple(!journal.report->is_writable(), recovery_counts[journal.record.id()], journal.takeover_count);
-  };
-  const Journal* best = nullptr;
+JournalTable::RecovererRank JournalTable::rank_recoverer(const Journal& journal) const {
+  return {.is_unwritable = !journal.report->is_writable(),
+          .recovery_count = list_recovered_journals(journal.get_id()).size(),
+          .takeover_count = journal.takeover_count,
+          .journal = journal.get_id()};
+}
+
+std::set<JournalTable::RecovererRank> JournalTable::rank_recoverers() const {
+  std::set<RecovererRank> ranks;
   for (const auto& [id, journal] : journals_) {
-    if (!can_recover(journal)) continue;
-    if (best == nullptr || get_cost(journal) < get_cost(*best)) best = &journal;
+    if (can_recover(journal)) ranks.insert(rank_recoverer(journal));
   }
-  return best;
+  return ranks;
 }
 
 }  // namespace strew

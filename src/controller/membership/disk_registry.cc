@@ -77,7 +77,7 @@ Task<Result<>> DiskRegistry::load() {
     recorded_progress.set_used_bytes(disk.progress.used_bytes());
     recorded_progress.set_control_log_bytes(disk.progress.control_log_bytes());
     update_progress(disk, recorded_progress);
-    disks_by_uuid_[record.uuid()] = &disk;
+    disks_by_id_[disk.get_id()] = disks_by_uuid_[record.uuid()] = &disk;
     if (!record.is_removed()) machine->second.disks.insert(disk.get_id());
     publish_disk(disk);
   }
@@ -266,10 +266,11 @@ void DiskRegistry::reclaim_added_devices(const Machine& returned) {
 void DiskRegistry::rename_machine(Machine& machine, const std::string& name) {
   if (machine.record.name() == name) return;
   if (const auto holder = machines_by_name_.find(name); holder != machines_by_name_.end()) {
-    Machine& displaced = machines_.at(holder->second);
+    const MachineId displaced_id = holder->second;
+    Machine& displaced = machines_.at(displaced_id);
     std::string unused_name = name;
-    while (machines_by_name_.contains(unused_name)) unused_name += fmt::format("~{}", holder->second);
-    machines_by_name_[unused_name] = holder->second;
+    while (machines_by_name_.contains(unused_name)) unused_name += fmt::format("~{}", displaced_id);
+    machines_by_name_[unused_name] = displaced_id;
     displaced.record.set_name(unused_name);
     save_machine(displaced);
   }
@@ -295,7 +296,7 @@ DiskRegistry::Disk* DiskRegistry::apply_disk_report(Machine& machine, const Disk
     disk.record.set_id(std::to_underlying(disks_.rbegin()->first));
     disk.record.set_uuid(report.uuid());
     disk.progress.set_disk(disk.record.id());
-    disks_by_uuid_[report.uuid()] = &disk;
+    disks_by_id_[disk.get_id()] = disks_by_uuid_[report.uuid()] = &disk;
   }
   const auto is_registered = [&] {
     return machine.disks.contains(disk.get_id()) &&
@@ -418,7 +419,7 @@ void DiskRegistry::fail_missing_disks(const Machine& machine, const wire::NodeHe
     return;
   }
   for (const DiskId id : machine.disks) {
-    const Disk& disk = disks_.at(id);
+    const Disk& disk = get_disk(id);
     if (disk.is_failed() || disk.record.start_id() == request.start_id()) continue;
     const auto at_path = std::ranges::find(request.disks(), disk.record.path(), &DiskReport::path);
     if (at_path != request.disks().end()) {

@@ -73,6 +73,8 @@ class DiskRegistry {
   void raise_active_version(ClusterVersion version);
   const std::map<DiskId, Disk>& get_disks() const { return disks_; }
   const std::map<MachineId, Machine>& get_machines() const { return machines_; }
+  // Precondition: the disk exists.
+  const Disk& get_disk(DiskId id) const { return *disks_by_id_.at(id); }
   const Disk* find_disk(const std::string& uuid) const;
   const Machine* find_machine(const std::string& name) const;
   // Returns the machine that the sender is, or would register as. Null for a new one.
@@ -125,8 +127,9 @@ class DiskRegistry {
   stored::Cluster cluster_;
   std::map<DiskId, Disk> disks_;
   std::map<MachineId, Machine> machines_;
+  absl::flat_hash_map<DiskId, const Disk*> disks_by_id_;  // Each tick of the failure detector visits every disk.
   absl::flat_hash_map<std::string, Disk*> disks_by_uuid_;
-  std::map<std::string, MachineId> machines_by_name_;
+  absl::flat_hash_map<std::string, MachineId> machines_by_name_;
   std::map<std::string, RackId> rack_ids_ = {{"", RackId{}}};  // By normalize_label. Valid for this term only.
   std::set<uint32_t> dirty_pages_;
 };

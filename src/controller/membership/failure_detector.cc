@@ -167,7 +167,7 @@ Duration FailureDetector::get_remaining_grace(MachineId id) const {
 
 Duration FailureDetector::get_remaining_grace(DiskId id) const {
   const Duration progressed_at = disks_.contains(id) ? disks_.at(id).progressed_at : observed_time_;
-  return std::max(Duration::zero(), progressed_at + get_grace_period(registry_.get_disks().at(id)) - observed_time_);
+  return std::max(Duration::zero(), progressed_at + get_grace_period(registry_.get_disk(id)) - observed_time_);
 }
 
 // After a boot, a device may appear long after its node has started.
@@ -192,7 +192,7 @@ void FailureDetector::update_mass_silence() {
   size_t unplanned_count = 0;  // The silent machines that are not in maintenance.
   size_t late_count = 0;       // The machines behind one partition do not become silent in the same tick.
   for (const auto& [id, machine] : registry_.get_machines()) {
-    const auto is_failed = [&](DiskId disk) { return registry_.get_disks().at(disk).is_failed(); };
+    const auto is_failed = [&](DiskId disk) { return registry_.get_disk(disk).is_failed(); };
     if (std::ranges::all_of(machine.disks, is_failed)) continue;
     ++machine_count;
     if (is_machine_silent(id)) {
@@ -232,7 +232,7 @@ void FailureDetector::evaluate_machine(MachineId id) {
   const bool is_silent = is_machine_silent(id);
   registry_.set_machine_silent(id, is_silent);
   for (const DiskId disk : registry_.get_machines().at(id).disks) {
-    evaluate_disk(registry_.get_disks().at(disk), is_silent);
+    evaluate_disk(registry_.get_disk(disk), is_silent);
   }
 }
 

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <array>
 #include <map>
@@ -129,7 +130,7 @@ class SlownessDetector {
   Runtime& runtime_;
   DiskRegistry& registry_;
   std::map<MachineId, MachineState> machines_;
-  std::map<DiskId, DiskState> disks_;
+  absl::node_hash_map<DiskId, DiskState> disks_;
   std::vector<MachineId> members_;                    // The machines that have a disk, in ascending order.
   std::array<DeviceReference, 2> device_references_;  // Of reads, and of writes.
   double median_capacity_ = 0;

@@ -16,6 +16,8 @@ struct PlacementContext {
   const std::string& get_address(DiskId disk) const {
     return disk_table.get_machine(disks.get_disk(disk).machine).address;
   }
+  // Ends a step of work that no client waits for. After a power loss that work is minutes of the leader's time.
+  [[nodiscard]] auto yield_to_requests() const { return sleep_for(is_leader_busy() ? 100ms : 0ms); }
 
   Runtime& runtime;
   LeaderStore& store;
@@ -28,6 +30,7 @@ struct PlacementContext {
     return true;
   };
   std::function<double()> estimate_garbage_fraction = [] { return 0.0; };
+  std::function<bool()> is_leader_busy = [] { return false; };
 };
 
 struct Interval {

@@ -88,6 +88,10 @@ void PlacementService::set_garbage_estimator(std::function<double()> estimator) 
   state_->context.estimate_garbage_fraction = std::move(estimator);
 }
 
+void PlacementService::set_busy_predicate(std::function<bool()> predicate) {
+  state_->context.is_leader_busy = std::move(predicate);
+}
+
 void PlacementService::start_rebalance() { state_->coordinator.start_rebalance(); }
 
 Result<> PlacementService::request_machine_sets() {

@@ -50,6 +50,8 @@ class PlacementService {
   void set_unrecoverable_chunk_observer(std::function<bool(const ChunkId&, bool is_last_report)> observer);
   // The estimator returns the part of the stored bytes that GC can free.
   void set_garbage_estimator(std::function<double()> estimator);
+  // While the predicate is true, the checks and the cleanup of restarted disks proceed slowly.
+  void set_busy_predicate(std::function<bool()> predicate);
   // Brings all disks to their shares by weight, and all ranges within the rack limit.
   void start_rebalance();
   // The same, and gives machine sets to a map without them. Fails if the cluster has too few machines for sets.

@@ -64,7 +64,7 @@ class PlacementStore {
 // Calls visit(const Range&) for each range in ascending position, and yields to I/O in between. visit may update the
 // range that it is given.
 template <typename Visitor>
-Task<> visit_ranges(const PlacementMap& map, Visitor visit, size_t ranges_per_yield = 4096) {
+Task<> visit_ranges(const PlacementMap& map, Visitor visit, size_t ranges_per_yield = 1024) {
   for (uint64_t position = 0; position < kRingPositionCount; co_await yield_to_io()) {
     const std::vector<Range> ranges = map.list_ranges(static_cast<RingPosition>(position), ranges_per_yield);
     if (ranges.empty()) break;

@@ -13,6 +13,8 @@ namespace {
 constexpr size_t kMaxRangesPerInterval = 256;
 constexpr size_t kIntervalsPerRequest = 256;
 constexpr Duration kRequestTimeout = 10s;
+// The disks of a group share one scan of the map.
+constexpr size_t kMaxPeriodicGroupCount = 256;
 
 }  // namespace
 
@@ -75,6 +77,7 @@ Task<> RepairCleaner::run() {
     for (const DiskId disk : disks) due_disks_.erase(disk);
     const MapScan scan = co_await scan_map(disks);
     for (const DiskId disk : disks) {
+      if (context_.is_leader_busy()) co_await context_.yield_to_requests();
       if (is_disk_reachable(disk) && co_await clean_disk(disk, scan)) continue;
       context_.runtime.count_event("repair.cleanup_retried");
       due_disks_.insert(disk);
@@ -86,10 +89,13 @@ Task<> RepairCleaner::run() {
 void RepairCleaner::queue_periodic_cleanup() {
   const auto& disks = context_.disk_table.get_disks();
   const TimePoint now = context_.runtime.now();
-  if (disks.empty() || now - last_periodic_time_ < context_.settings.full_cleanup_period / disks.size()) return;
+  const size_t group_count = std::min(disks.size(), kMaxPeriodicGroupCount);
+  if (disks.empty() || now - last_periodic_time_ < context_.settings.full_cleanup_period / group_count) return;
   last_periodic_time_ = now;
-  const auto entry = std::next(disks.begin(), static_cast<ptrdiff_t>(periodic_index_++ % disks.size()));
-  if (is_reachable(entry->second)) due_disks_.insert(entry->first);
+  const size_t group_index = periodic_index_++ % group_count;
+  for (size_t index = 0; const auto& [id, disk] : disks) {
+    if (index++ % group_count == group_index && is_reachable(disk)) due_disks_.insert(id);
+  }
 }
 
 Task<RepairCleaner::MapScan> RepairCleaner::scan_map(const std::vector<DiskId>& disks) {

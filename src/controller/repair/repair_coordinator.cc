@@ -17,6 +17,9 @@ constexpr Duration kReportIntervalPerTask = 500us;
 // A write to etcd costs milliseconds of processor time, so they are spaced while enough tasks keep the nodes busy.
 constexpr int64_t kMinTasksForSpacedDispatch = 64;
 constexpr Duration kDispatchSpacing = 25ms;
+// A task costs the leader about 0.1 ms, and after a power loss each volume has some for its unchecked chunks.
+constexpr size_t kMaxDispatchCount = 1024;
+constexpr size_t kMaxBusyDispatchCount = 32;
 // The size of a repair in place is unknown, so each degraded range also counts as this much work.
 constexpr int64_t kWorkBytesPerRange = 4 * kKiB;
 
@@ -58,7 +61,8 @@ Task<Result<>> RepairCoordinator::run() {
     co_await queue_.get_dispatch_event().wait(queue_.get_next_retry_time());
     co_await yield_to_io();
     queue_.get_dispatch_event().reset();
-    std::vector<RepairDispatch> tasks = queue_.start_tasks();
+    const bool is_leader_busy = context_.is_leader_busy();
+    std::vector<RepairDispatch> tasks = queue_.start_tasks(is_leader_busy ? kMaxBusyDispatchCount : kMaxDispatchCount);
     for (const RepairDispatch& task : tasks) scanner_.note_layout(queue_.find_item(task.first)->range);
     update_repair_period();
     update_progress();
@@ -66,7 +70,7 @@ Task<Result<>> RepairCoordinator::run() {
     context_.placement.flush();
     CO_RETURN_IF_ERROR(co_await context_.store.sync());
     for (RepairDispatch& task : tasks) scope.spawn(run_task(std::move(task)));
-    if (count_phase(queue_.get_totals(), RepairPhase::kRunning) >= kMinTasksForSpacedDispatch) {
+    if (is_leader_busy || count_phase(queue_.get_totals(), RepairPhase::kRunning) >= kMinTasksForSpacedDispatch) {
       co_await sleep_for(kDispatchSpacing);
     }
   }

@@ -420,8 +420,7 @@ bool RepairQueue::has_task_slot(MachineId machine, uint8_t priority) const {
           std::cmp_less(window.stored_bytes, factor * settings.task_window_bytes));
 }
 
-std::vector<RepairDispatch> RepairQueue::start_tasks() {
-  constexpr size_t kMaxBatchSize = 1024;
+std::vector<RepairDispatch> RepairQueue::start_tasks(size_t max_count) {
   constexpr auto kNoChange = [](RepairItem&) {};
   while (get_next_retry_time() <= context_.runtime.now()) {
     update_item(items_.at(delayed_.begin()->second).range, kNoChange);
@@ -432,7 +431,7 @@ std::vector<RepairDispatch> RepairQueue::start_tasks() {
   for (bool has_progress = true; std::exchange(has_progress, false) && !queued_.empty();) {
     const int rank = std::get<0>(*queued_.begin());
     for (auto next = queued_.begin(); next != queued_.end() && std::get<0>(*next) == rank;) {
-      if (tasks.size() == kMaxBatchSize) return tasks;
+      if (tasks.size() == max_count) return tasks;
       const QueueKey key = *next;
       const MachineId machine = std::get<1>(key);
       if (has_task_slot(machine, static_cast<uint8_t>(-rank))) {

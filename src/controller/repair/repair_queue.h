@@ -158,7 +158,7 @@ class RepairQueue {
   void reassess_targets(RingPosition first);
 
   // Records the moves of the tasks that may start now. The caller flushes and syncs before it sends them.
-  std::vector<RepairDispatch> start_tasks();
+  std::vector<RepairDispatch> start_tasks(size_t max_count);
   // Returns nothing if the task was superseded.
   std::optional<wire::TrafficClass> get_traffic_class(const RepairDispatch& task) const;
   // Precondition: the task was not superseded.

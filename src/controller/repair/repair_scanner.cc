@@ -26,6 +26,44 @@ Layout get_source_layout(const Range& range) {
   return layout;
 }
 
+// Recognizes the ranges for which a pass has nothing to do, from a table that fits the processor's cache. A new leader
+// examines every range, and nearly all are such.
+class HealthyRangeFilter {
+ public:
+  explicit HealthyRangeFilter(const DiskIndex& disks) : locations_(disks.get_id_limit()) {
+    for (uint32_t id = 0; id < locations_.size(); ++id) {
+      const DiskEntry& disk = disks.get_disk(DiskId{id});
+      if (disk.state == wire::DISK_UP && !disk.is_silent) locations_[id] = {disk.machine, disk.rack};
+    }
+  }
+
+  void exclude_disk(DiskId id) {
+    if (std::to_underlying(id) < locations_.size()) locations_[std::to_underlying(id)] = {};
+  }
+
+  // Whether nothing moves, and all members are up, on different machines, and within the rack limit if that applies.
+  bool is_healthy(const Range& range, bool checks_racks) const {
+    std::array<MachineId, kFragmentCount> machines{};
+    std::array<RackId, kFragmentCount> racks{};
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      const size_t id = std::to_underlying(range.layout[index]);
+      if (id >= locations_.size() || locations_[id].first == MachineId{}) return false;
+      std::tie(machines[index], racks[index]) = locations_[id];
+    }
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      uint32_t machine_count = 0;
+      uint32_t rack_count = 0;
+      for (const MachineId machine : machines) machine_count += machine == machines[index] ? 1 : 0;
+      for (const RackId rack : racks) rack_count += rack == racks[index] ? 1 : 0;
+      if (machine_count > 1 || (checks_racks && rack_count > kMaxFragmentsPerRack)) return false;
+    }
+    return range.former_homes.empty();
+  }
+
+ private:
+  std::vector<std::pair<MachineId, RackId>> locations_;  // By disk ID. Empty unless the disk is up.
+};
+
 }  // namespace
 
 RepairScanner::RepairScanner(const PlacementContext& context, RepairQueue& queue, DamageLog& damage_log)
@@ -86,7 +124,15 @@ Task<> RepairScanner::scan() {
   was_rack_limit_in_force_ = rack_limit_.is_in_force();
   ScanResult result;
   size_t unreadable_count = 0;
+  // A disk that changes during the pass causes another one.
+  HealthyRangeFilter filter(context_.disks);
+  for (const DiskId disk : rolled_back_disks) filter.exclude_disk(disk);
   co_await visit_ranges(context_.placement.get_map(), [&](const Range& range) {
+    if (is_first_scan_ && filter.is_healthy(range, was_rack_limit_in_force_) &&
+        queue_.find_item(range.first) == nullptr) {
+      result.has_writable_range = true;
+      return;
+    }
     uint8_t range_flags = 0;
     for (const DiskId disk : range.layout) range_flags |= get_flags(disk);
     for (const FormerHome& home : range.former_homes) range_flags |= get_flags(home.disk);

@@ -60,7 +60,7 @@ Task<> RestartChecker::run() {
     std::vector<bool> is_checked(context_.disks.get_id_limit());
     for (const auto& [disk, check] : checks_) is_checked[std::to_underlying(disk)] = check.is_running;
     std::vector<Range> ranges;
-    for (uint64_t position = 0; position < kRingPositionCount; co_await yield_to_io()) {
+    for (uint64_t position = 0; position < kRingPositionCount; co_await context_.yield_to_requests()) {
       for (Range& range : context_.placement.get_map().list_ranges(position, kRangesPerYield)) {
         position = uint64_t{range.last} + 1;
         const auto has_check = [&](DiskId disk) {
@@ -107,7 +107,7 @@ Task<> RestartChecker::check_ranges(std::span<const Range> ranges) {
   std::vector<Measurement> measurements(context_.disks.get_id_limit());  // By disk ID.
   size_t visited_count = 0;
   for (const Range& range : ranges) {
-    if (++visited_count % kRangesPerYield == 0) co_await yield_to_io();
+    if (++visited_count % kRangesPerYield == 0) co_await context_.yield_to_requests();
     for (const DiskId disk : range.layout) {
       measurements[std::to_underlying(disk)].intervals.push_back({range.first, range.last});
     }
@@ -122,12 +122,13 @@ Task<> RestartChecker::check_ranges(std::span<const Range> ranges) {
       auto usages =
           co_await measure_intervals(context_, DiskId{id}, measurement.intervals, false, kRestartCheckTimeout);
       if (usages) measurement.usages = std::move(*usages);
+      if (interval_slots.has_waiters()) co_await context_.yield_to_requests();
     });
   }
   co_await requests.join();
 
   for (const Range& range : ranges) {
-    if (++visited_count % kRangesPerYield == 0) co_await yield_to_io();
+    if (++visited_count % kRangesPerYield == 0) co_await context_.yield_to_requests();
     MemberUsages usages{};
     bool has_former_fragments = !range.former_homes.empty();
     for (size_t index = 0; index < kFragmentCount; ++index) {

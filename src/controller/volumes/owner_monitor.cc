@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/controller_client.h"
+
 namespace strew {
 namespace {
 
@@ -13,6 +15,9 @@ constexpr Duration kStableWritabilityPeriod = 5s;
 
 void OwnerMonitor::tick() {
   const auto& journals = journals_.get_journals();
+  // In a large cluster the reports change only every few ticks.
+  if (++skipped_tick_count_ < compute_poll_interval(journals.size()) / FailureDetector::kTickInterval) return;
+  skipped_tick_count_ = 0;
   absl::erase_if(writabilities_, [&](const auto& entry) { return journals_.find_journal(entry.first) == nullptr; });
   // Most ticks find every journal open and writable, and then need no further pass.
   bool are_all_writable = true;
@@ -34,7 +39,7 @@ void OwnerMonitor::tick() {
     const JournalTable::Journal* serving = journals_.find_serving_journal(id);
     if (serving == nullptr || !serving->is_open() || !catalog_.has_volumes(id)) continue;
     // An owner writes without a controller, but a recoverer cannot adopt.
-    const bool is_silent_recoverer = !journal.is_open() && !journals_.is_gateway_up(*serving);
+    const bool is_silent_recoverer = !journal.is_open() && journals_.is_gateway_silent(*serving);
     if (is_silent_recoverer && serving->report && !catalog_.has_volumes(serving->get_id())) {
       replace_stuck_recoverer(id);
     } else if (is_silent_recoverer || has_stable_writability(serving->get_id(), false)) {
@@ -58,7 +63,7 @@ void OwnerMonitor::tick() {
 void OwnerMonitor::replace_stuck_recoverer(JournalId id) {
   const JournalTable::Journal* recoverer = journals_.find_serving_journal(id);
   if (recoverer == nullptr || recoverer->get_id() == id) return;
-  if (journals_.is_gateway_up(*recoverer) && !is_replaceable(recoverer->get_id())) return;
+  if (!journals_.is_gateway_silent(*recoverer) && !is_replaceable(recoverer->get_id())) return;
   if (journals_.start_takeover(recoverer->get_id())) runtime_.count_event("controller.stuck_recoverer_replaced");
 }
 

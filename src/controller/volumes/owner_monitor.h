@@ -32,6 +32,7 @@ class OwnerMonitor {
   const VolumeCatalog& catalog_;
   // Of the gateways that are up, or silent and unable to write.
   absl::flat_hash_map<JournalId, Writability> writabilities_;
+  int64_t skipped_tick_count_ = 0;
 };
 
 }  // namespace strew

@@ -1,5 +1,6 @@
 #include "controller/request_admission.h"
 
+#include "controller/request_gate.h"
 #include "protocol/view_methods.h"
 #include "protocol/volume_methods.h"
 #include "tests/unit/controller/test_cluster.h"
@@ -63,6 +64,33 @@ TEST_F(RequestAdmissionTest, BusyThreadIsSharedByWeight) {
   EXPECT_NEAR(start_counts[RequestClass::kMaintenance], 4, 1);
 }
 
+TEST(RequestGateTest, LimitsOnlyAClassThatTheLeaderHasJustRefused) {
+  Simulator simulator(1);
+  SimulatedProcess& leader = simulator.add_process("leader");
+  RequestGate gate(leader);
+  size_t start_count = 0;
+  const auto serve_request = [&](Duration duration) -> Task<Result<>> {
+    ++start_count;
+    co_await sleep_for(duration);
+    co_return make_error(ErrorCode::kBusy, "the leader is overloaded");
+  };
+  const auto count_started_requests = [&](RequestClass request_class) {
+    start_count = 0;
+    for (int index = 0; index < 1000; ++index) leader.spawn(gate.pass_request(request_class, serve_request(1h)));
+    simulator.run_for(1ms);
+    return start_count;
+  };
+  for (const RequestClass request_class : {RequestClass::kLookup, RequestClass::kGatewayLiveness}) {
+    EXPECT_FALSE(leader.run(gate.pass_request(request_class, serve_request(0s))));
+  }
+  EXPECT_EQ(count_started_requests(RequestClass::kLookup), 384);
+  EXPECT_EQ(count_started_requests(RequestClass::kOwnership), 1000);
+  EXPECT_EQ(count_started_requests(RequestClass::kGatewayLiveness), 1000);
+  simulator.run_for(2s);
+  EXPECT_EQ(count_started_requests(RequestClass::kLookup), 1000) << "a controller that hangs must let calls time out";
+  leader.crash();
+}
+
 TEST(RequestPolicyTest, UnlistedMethodGetsAConfirmedReply) {
   EXPECT_EQ(get_request_policy(UINT16_MAX).consistency, Consistency::kConfirmed);
 }
@@ -105,6 +133,21 @@ TEST_F(ControllerBackoffTest, RefusalSlowsOnlyItsClassAndOnlyUntilASuccess) {
   is_overloaded = false;
   simulator.run_for(3s);
   EXPECT_GT(lookup_count, 100);
+}
+
+TEST_F(ControllerBackoffTest, UnansweredCallDelaysItsClassOnlyInALargeCluster) {
+  reply_delay = 1h;
+  const auto measure_two_calls = [&] {
+    const Duration start_time = simulator.get_time();
+    for (int index = 0; index < 2; ++index) {
+      EXPECT_THAT(gateway.run(client.call(kLocateVolume, {}, 1s)), has_error_code(ErrorCode::kUnavailable));
+    }
+    return simulator.get_time() - start_time;
+  };
+  client.set_journal_count(1000);
+  EXPECT_LT(measure_two_calls(), 2100ms);
+  client.set_journal_count(8000);
+  EXPECT_GT(measure_two_calls(), 2300ms);
 }
 
 // kUnavailable would make the caller relay the lookup through nodes, which bypasses the limit.

@@ -20,6 +20,16 @@ class StandbyTest : public ControllerTest {
     simulator.run_for(1500ms);
   }
 
+  void store_large_state() {
+    start_gateway("g0");
+    const std::string root(kMaxCatalogRootBytes, 'r');
+    for (size_t index = 0; index < 66 * kMiB / root.size(); ++index) {
+      const uint32_t volume = create_volume(fmt::format("v{}", index));
+      ASSERT_TRUE(move_volume(1, volume, 0, 0, 1));
+      ASSERT_TRUE(move_volume(1, volume, 1, 1, 0, root));
+    }
+  }
+
   std::vector<Range> fetch_ranges() {
     ClusterView view(client_process, client_rpc, leader_client);
     EXPECT_TRUE(client_process.run(view.refresh()));
@@ -78,13 +88,7 @@ TEST_F(StandbyTest, RecoveryIsNotCompleteByACopyThatHidesACorruptionOfEtcd) {
 
 // The load of this state is estimated at 2 s, so a controller that has a copy wins each election.
 TEST_F(StandbyTest, RecoveryCompletesAlthoughStandbysHaveCopiesOfALargeState) {
-  start_gateway("g0");
-  const std::string root(kMaxCatalogRootBytes, 'r');
-  for (size_t index = 0; index < 66 * kMiB / root.size(); ++index) {
-    const uint32_t volume = create_volume(fmt::format("v{}", index));
-    ASSERT_TRUE(move_volume(1, volume, 0, 0, 1));
-    ASSERT_TRUE(move_volume(1, volume, 1, 1, 0, root));
-  }
+  ASSERT_NO_FATAL_FAILURE(store_large_state());
   const uint64_t first_term_count = count_events("term_started");
   ASSERT_EQ(call_api("POST", "/v1/recovery", {{"reload", true}}).value().at("is_complete"), false);
   // The interval lets the controller whose term has just ended load a new copy.
@@ -96,6 +100,15 @@ TEST_F(StandbyTest, RecoveryCompletesAlthoughStandbysHaveCopiesOfALargeState) {
   EXPECT_TRUE(is_complete);
   EXPECT_GE(count_events("standby_state_used"), 2);
   EXPECT_LE(count_events("term_started") - first_term_count, controllers.size() + 1);
+}
+
+TEST_F(StandbyTest, RestartedLeaderLoadsALargeStateBeforeTheElectionEnds) {
+  ASSERT_NO_FATAL_FAILURE(store_large_state());
+  const ScriptedController& former_leader = wait_for_leader();
+  restart_controllers();
+  EXPECT_EQ(&wait_for_leader(), &former_leader);
+  EXPECT_EQ(count_events("standby_state_used"), 1);
+  EXPECT_TRUE(call_api("GET", "/v1/volumes/v0"));
 }
 
 TEST_F(StandbyTest, CopyDoesNotHideAKeyThatWasDeletedFromEtcd) {
