@@ -120,9 +120,10 @@ Task<> LeaderTerm::load_and_tick(Task<Result<DecodedState>> read_state) {
   for (TimePoint recorded_at = runtime_.now(); state_.store.check_current();) {
     co_await sleep_for(FailureDetector::kTickInterval);
     const bool lacks_holders = !state_.store.get_holders().disks().empty() && !state_.replicator.is_quorum_appending();
-    state_.detector.tick(is_serving(), admission_.is_overloaded());
-    // An overloaded leader delays its own calls to the holders.
-    const Duration counted_time = state_.detector.get_overload_pause() > 0s ? 0s : FailureDetector::kTickInterval;
+    state_.detector.tick(is_serving(), admission_.is_overloaded() || admission_.has_waiting_registrations());
+    // A saturated thread delays the calls to the holders. Registrations also wait if the holders are unreachable.
+    const bool is_late = admission_.is_overloaded() && state_.detector.get_overload_pause() > 0s;
+    const Duration counted_time = is_late ? 0s : FailureDetector::kTickInterval;
     duration_without_holders_ = lacks_holders ? duration_without_holders_ + counted_time : 0s;
     state_.slowness.tick();
     state_.journals.tick();

@@ -87,11 +87,12 @@ Task<Result<Semaphore::Permit>> RequestAdmission::admit_registration() {
 }
 
 bool RequestAdmission::is_overloaded() const {
-  return registration_slots_.has_waiters() ||
-         (backlog_start_time_ && runtime_.now() - *backlog_start_time_ >= kOverloadDelay);
+  return backlog_start_time_ && runtime_.now() - *backlog_start_time_ >= kOverloadDelay;
 }
 
-bool RequestAdmission::is_busy() const { return is_overloaded() || runtime_.now() < last_delay_time_ + kBusyPeriod; }
+bool RequestAdmission::is_busy() const {
+  return is_overloaded() || has_waiting_registrations() || runtime_.now() < last_delay_time_ + kBusyPeriod;
+}
 
 bool RequestAdmission::has_queued_requests() const {
   return std::ranges::any_of(classes_, [](const ClassState& state) { return !state.queue.empty(); });

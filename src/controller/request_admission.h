@@ -26,7 +26,8 @@ class RequestAdmission {
   Task<Result<Semaphore::Permit>> admit_request(RequestClass request_class);
   // Returns the slot that a node's heartbeat needs to stage a registration, or kUnavailable.
   Task<Result<Semaphore::Permit>> admit_registration();
-  // Whether heartbeats may be late, because requests have long been waiting for the thread, or nodes for a slot.
+  bool has_waiting_registrations() const { return registration_slots_.has_waiters(); }
+  // Whether requests have been waiting for the thread for so long that heartbeats may be late.
   bool is_overloaded() const;
   // Whether any request has recently waited long, for the thread or for a slot.
   bool is_busy() const;

@@ -19,6 +19,8 @@ constexpr Duration kProbeTimeout = 700ms;
 constexpr Duration kSilentProbeInterval = 2s;
 // The budget for pauses in an overload grows by the time without overload, divided by this.
 constexpr int kPauseBudgetDivisor = 10;
+// If many machines are late at an overloaded leader, it is the likely cause. Each false suspicion adds to its load.
+constexpr int kMassDelayTimeDivisor = 5;
 constexpr size_t kMaxRefusalCount = 1000;
 constexpr size_t kRandomRelayCount = 2;
 constexpr size_t kMassSilenceMachineCount = 4;
@@ -46,7 +48,7 @@ void FailureDetector::tick(bool can_observe, bool is_overloaded) {
   // Heartbeats have waited in their sockets for as long as this tick is late.
   update_overload_pause(elapsed, is_overloaded || elapsed > 2 * kTickInterval);
   if (overload_pause_ > Duration::zero()) return;
-  observed_time_ += elapsed;
+  observed_time_ += is_overloaded && is_mass_delay_ ? elapsed / kMassDelayTimeDivisor : elapsed;
   std::erase_if(refusals_, [&](const auto& entry) { return !is_recent(entry.second.refused_at); });
   start_probes();
   update_mass_silence();
@@ -205,7 +207,9 @@ void FailureDetector::update_mass_silence() {
   if (silent_count > 0 && silent_count + late_count >= std::max<size_t>(kDataFragmentCount, machine_count / 2 + 1)) {
     majority_silence_at_ = observed_time_;
   }
-  const bool is_mass_silence = unplanned_count > kMassSilenceMachineCount && unplanned_count * 10 > machine_count;
+  const auto is_mass = [&](size_t count) { return count > kMassSilenceMachineCount && count * 10 > machine_count; };
+  is_mass_delay_ = is_mass(unplanned_count + late_count);
+  const bool is_mass_silence = is_mass(unplanned_count);
   if (is_mass_silence && !is_mass_silence_) {
     runtime_.count_event("controller.mass_silence");
     runtime_.get_logger().warn("mass_silence silent_count={} machine_count={}", silent_count, machine_count);

@@ -4,7 +4,8 @@
 // - Silence is measured in observed time, which does not advance while this controller is paused or has no lease, and
 //   starts at zero in each term. So the controller's own outage is never evidence against a disk.
 // - Observed time does not advance either while the leader is overloaded, since it then delays heartbeats itself. That
-//   prolongs a detection by at most kMaxOverloadPause and a tenth of its usual time.
+//   prolongs a detection by at most kMaxOverloadPause and a tenth of its usual time. After that it advances slowly
+//   while the leader is overloaded and as many machines are late as in a mass silence.
 // - A machine is silent only if no heartbeat came and no probe, direct or through other nodes, was answered.
 // - A probe's reply proves only the disks that have registered since their node's start.
 // - Grace periods start again when a mass silence ends, and when a machine's maintenance does.
@@ -127,6 +128,7 @@ class FailureDetector {
   Duration last_heartbeat_at_{};
   Duration last_registration_at_{};
   bool is_mass_silence_ = false;
+  bool is_mass_delay_ = false;  // As many machines as in a mass silence are silent or about to be.
   TaskScope probes_;
 };
 

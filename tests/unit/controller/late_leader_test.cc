@@ -6,7 +6,20 @@
 namespace strew {
 namespace {
 
-class LateLeaderTest : public ControllerTest {};
+class LateLeaderTest : public ControllerTest {
+ protected:
+  // Sends the leader ten times as many heartbeats of the gateway as it can serve.
+  void overload_leader(const ScriptedGateway& gateway, Duration duration) {
+    SimulatedProcess& leader = *wait_for_leader().process;
+    leader.set_event_cost("controller.request_started", 10ms);
+    for (const Duration end_time = simulator.get_time() + duration; simulator.get_time() < end_time;) {
+      calls.spawn(client_rpc.call(kGatewayHeartbeat, leader.name + ":1", gateway.heartbeat));
+      simulator.run_for(1ms);
+    }
+  }
+
+  TaskScope calls{client_process};
+};
 
 // The registrations are 60 transactions of 100 ms each, and every reply waits for what is staged before it.
 TEST_F(LateLeaderTest, RegistrationsAfterAPowerLossCauseNoTimeoutAndNoSuspicion) {
@@ -42,16 +55,21 @@ TEST_F(LateLeaderTest, RefusedHeartbeatsDoNotReplaceARecoverer) {
   owner.process->cut_power();
   ASSERT_TRUE(simulator.run_until([&] { return count_events("takeover_started") == 1; }, 10s));
 
-  const ScriptedGateway& other = start_gateway("other");
-  SimulatedProcess& leader = *wait_for_leader().process;
-  leader.set_event_cost("controller.request_started", 10ms);
-  TaskScope calls(client_process);
-  for (const Duration end_time = simulator.get_time() + 90s; simulator.get_time() < end_time; simulator.run_for(1ms)) {
-    calls.spawn(client_rpc.call(kGatewayHeartbeat, leader.name + ":1", other.heartbeat));
-  }
+  overload_leader(start_gateway("other"), 90s);
   EXPECT_GT(count_events("request_shed"), 5 * count_events("request_started"));
   EXPECT_EQ(count_events("takeover_started"), 1);
   EXPECT_EQ(count_events("term_started"), 1);
+}
+
+TEST_F(LateLeaderTest, ManyLateMachinesAreSuspectedOnlyAfterALongerSilence) {
+  start_cluster();
+  const ScriptedGateway& gateway = start_gateway("gateway");
+  overload_leader(gateway, 35s);
+  for (size_t index = 0; index < 5; ++index) nodes[index].process->cut_power();
+  overload_leader(gateway, 3s);  // An idle leader suspects them after 2 s.
+  EXPECT_EQ(count_events("disk_suspect"), 0);
+  overload_leader(gateway, 7s);
+  EXPECT_EQ(count_events("disk_suspect"), 10);
 }
 
 }  // namespace
