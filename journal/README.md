@@ -151,6 +151,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A client that read no replies delayed a gateway's restart for all volumes](bugs/slow-client-delayed-a-shutdown.md)
 - [A closed client's waiting write blocked trims on a full cluster](bugs/closed-client-blocked-trims.md)
 - [A busy leader accepted no connection](bugs/busy-leader-accepted-no-connection.md)
+- [A power loss collapsed the leader](bugs/power-loss-collapsed-the-leader.md)
 - [A command stayed at a controller that could not reach the leader](bugs/command-stayed-at-a-controller-without-a-leader.md)
 - [A command that timed out ran again](bugs/late-commands.md). **Partly superseded** by [command-log](design/command-log.md)
 - [A compaction of snapshots aborted the gateway](bugs/compaction-of-an-unloaded-base.md)
