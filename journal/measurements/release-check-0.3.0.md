@@ -48,3 +48,46 @@ The recorder now logs the delays of its event loop. Four rebuilds each, at b0c0e
 | On other cores, in its own session | 0.16, 0.19, 0.21, 0.25 s | None |
 
 The 1.1 s itself did not repeat. The limit is unchanged, and a delay of the recorder excuses nothing.
+
+## The first round, at b0c0ed43
+
+The long runs began two hours before the release, so that their findings could still be fixed.
+
+| Run | Result |
+|---|---|
+| `make model`, 2 jobs | 145 passed in 19 minutes. |
+| `make test-long` without the soak and the random faults, 4 jobs | **1 failed**, 92 passed, 3 failed as expected, and 1 expected failure that depends on timing passed. 1 was skipped for lack of a 0.1.0 binary. 29 minutes; the longest tests took 532, 427, 417, 227 and 221 s. |
+| Random faults, seeds 5200 to 5205, 12 cycles each | 6 passed, in about 500 s each. |
+| Independent check: the 9 new scenarios, seeds 4001 and 4002 | 392,000 requests, no violation |
+| Independent check: seed 4003, all 31 scenarios, 45 in all | 1,461,000 requests, no violation |
+| The short runs of both checks, 5 times | Passed |
+| The soak, 45 minutes on 2 cores | **Failed** on a controller's memory. 43 cycles and 2.7 million requests, without a wrong read. [Its journal](soak.md#two-caches-in-030) has the causes. |
+
+### Fragments of a deleted volume stayed for 10 minutes
+
+Seed 2 of `test_volume_model.py` still found fragments 400 s after the deletion of all volumes. The test does not say which, so the cause is inferred.
+
+The first guess was a gateway's flush that ends after the nodes have swept. 24 deletions of freshly written volumes left nothing.
+The leader's log then showed three volumes that were erased within a second of a rebuild. Each node pulls deletions every 5 s and applied each once. So repair can copy fragments from
+nodes that have not pulled yet to one that has, which has no tombstone for a chunk that it never held.
+
+That state was built by restarting one node 2.5 s before the others, deleting a volume just before its pull, and then failing one of its disks:
+
+| Build | Fragments left on that node | Gone after |
+|---|---|---|
+| b0c0ed43 | 15 | 592 s, with the first rotation through all volumes |
+| Each deletion is applied again a minute later | 17 | 68 s |
+
+The test's limit is unchanged. This may also be the 12 MB that [an earlier review](../bugs/review-of-reload-groups-and-tenants.md) saw once.
+
+## The manual of 0.2.0
+
+A script ran 132 steps with f58c9f2 and with the new binary, on clusters with the defaults of that manual's settings written out. The steps were the manual's commands, its API routes, its three backup blocks and its restart loop.
+It compared the exit or HTTP status, the names and types of all JSON fields, and the names and labels of the metrics. Nothing was missing.
+Two steps differed by the cluster's state: only the old one still needed a failed disk for a journal, and so refused its removal and listed a problem. The script was not kept.
+
+| Not run | Why |
+|---|---|
+| The blocks for systemd, dm-crypt and `etcdctl` | They need a real installation. |
+| The QEMU command lines and libvirt's XML | The cluster tests run today's forms. |
+| The benchmarks' command lines | Only their options and `make` targets were looked up. All exist, except `--false-status-seeds` of the simulator. |

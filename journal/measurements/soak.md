@@ -92,3 +92,20 @@ A run of 20 minutes had 21 cycles, at a load average of about 50. All series of 
 | Descriptors, the smaller controller | 53 | 53 | 63 | 64 |
 
 **The run failed** on the last two series. Both rose in one step in cycle 12, and stayed below those of the larger controller.
+
+## Two caches in 0.3.0
+
+A run of 45 minutes at b0c0ed43 failed on the smaller controller. After 31 of its 43 cycles, it would also have failed on the gateway.
+
+| Series, MB | Course | Cause |
+|---|---|---|
+| Allocated by the gateway | From 20 to 87 in steps of 10.7, and back with each new journal | Each step came with 1,984 hits of the block cache, which is one temporary clone. The cache kept the blocks of deleted clones up to its limit. It now frees those that only the departing volume has read. |
+| Resident, the smaller controller | 21, 54, 61 and 75 by quarter | d82c1799 had enabled the allocator's block cache in controllers again. The heap had dozens of segments with about 0.6 MB resident, probably those of ended threads that a cached block kept alive. |
+
+Resident MB of the larger controller after each of the first cycles:
+
+| Variant | 1 | 2 | 3 | 4 | 7 | 14 |
+|---|---|---|---|---|---|---|
+| b0c0ed43 | 28 | 44 | 41 | 49 | 63 | 73 |
+| The caches are emptied every 20 s, as in a node | 24 | 30 | 41 | 49 | 53 | |
+| No cache, which was chosen | 18 | 23 | 25 | 26 | 29 | 35 |
