@@ -67,11 +67,11 @@ def verify_without_four_machines(cluster, load, kept_machines):
     load.verify_volumes()
 
 
-def write_until_full(uris, data):
+def write_until_full(uris, data, start_offset=0):
     """Appends `data` to each volume in turn, and returns the size that all have reached."""
     handles = [connect_nbd(uri) for uri in uris]
     with pytest.raises(nbd.Error) as refusal:
-        for offset in range(0, handles[0].get_size(), len(data)):
+        for offset in range(start_offset, handles[0].get_size(), len(data)):
             for handle in handles:
                 handle.pwrite(data, offset)
     assert refusal.value.errnum == errno.ENOSPC

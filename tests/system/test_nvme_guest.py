@@ -80,9 +80,17 @@ def test_ext4_survives_gateway_kills_a_resize_a_rebuild_and_a_full_cluster(start
     cluster.start_processes(["node3"])
 
     refusal_count = count_refusals(cluster)
-    write_until_full([cluster.create_volume("filler", 4 * GIB, "gateway1")], b"f" * MIB)
+    filler_uri = cluster.create_volume("filler", 4 * GIB, "gateway1")
+    filled_bytes = write_until_full([filler_uri], b"f" * MIB)
     guest.run_shell("dd if=/dev/urandom of=/mnt/large bs=1M count=24 conv=fsync 2>/dev/null & large_pid=$!")
-    wait_until(lambda: count_refusals(cluster) > refusal_count, "a write of the guest is refused", 300)
+
+    def refill_and_check_refusal():
+        """GC and the end of the rebalance may free enough space for the guest after the filler was refused."""
+        nonlocal filled_bytes
+        filled_bytes = write_until_full([filler_uri], b"f" * MIB, filled_bytes)
+        return count_refusals(cluster) > refusal_count
+
+    wait_until(refill_and_check_refusal, "a write of the guest is refused", 300)
     cluster.run_command("volume", "delete", "filler", "--force")
     wait_for_written_files(guest)
     run_checked(guest, "wait $large_pid")
