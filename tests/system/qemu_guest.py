@@ -68,11 +68,16 @@ class Console:
 
     def read_console_until(self, event):
         """Returns the rest of the guest's line for `event`."""
+        text = ""
         for line in self._output:
             print(line, end="")
             assert "Kernel panic" not in line and (self.allows_io_errors or "I/O error" not in line)
-            if match := re.search(f"GUEST {event}(.*)", line):
-                return match.group(1).strip()
+            # A message of the kernel may interrupt the guest's line, which then continues on the next.
+            text += re.sub(r"\[ *\d+\.\d{6}\] .*\n", "", line)
+            if text.endswith("\n"):
+                if match := re.search(f"GUEST {event}(.*)", text):
+                    return match.group(1).strip()
+                text = ""
         pytest.fail(f"QEMU exited before the guest reported {event!r}")
 
     def run_shell(self, command):
