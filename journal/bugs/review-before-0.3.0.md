@@ -30,5 +30,5 @@ none of that code read it, and built the states below on real processes on a bus
 | Accepting connections | 1,500 queued connections, half of them reset, at each port of a gateway, a node and the leader, also before reloads |
 | Features together | 90 steps of key rotation with reloads, recovery of an erased or old etcd, erased machines, tenants, and group rollbacks with a member in the trash, with GC running in two of the three runs |
 | `top`, `volume xml` | Only their output and their errors |
-| Large GC steps, and GC under a sequential overwrite | 25 GB written with 2 to 6% free, through kills, reloads and snapshots: no refused write |
+| Large GC steps, and GC under a sequential overwrite | 25 GB written with 2 to 6% free, through kills, reloads and snapshots: no refused write. **This missed a bug:** it had no trash, and no second gateway that filled a volume. A second review found that the cap on GC's pace then [purged the trash](../design/sequential-overwrites.md), and the cap was removed. |
 | Slots for registrations | 40 nodes through power losses, a paused etcd, and controllers that stop meanwhile |
