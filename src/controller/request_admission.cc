@@ -35,6 +35,7 @@ constexpr ClassLimits get_limits(RequestClass request_class) {
     case RequestClass::kClientRecord:
       return {.weight = 8, .slot_count = 256};
     case RequestClass::kPoll:
+    case RequestClass::kMapPage:
     case RequestClass::kOperator:
       return {.weight = 4};
     case RequestClass::kLookup:

@@ -30,7 +30,7 @@ constexpr int kPollsPerMaxBackgroundBackoff = 8;
 bool has_backoff(RequestClass request_class) {
   using enum RequestClass;
   return request_class != kNodeLiveness && request_class != kGatewayLiveness && request_class != kPoll &&
-         request_class != kOperator;
+         request_class != kMapPage && request_class != kOperator;
 }
 
 }  // namespace

@@ -42,8 +42,9 @@ RequestPolicy get_request_policy(uint16_t method_number) {
       return {.request_class = kPoll, .consistency = kConfirmedIfRefused};
     case kSyncDataKeys.number:    // A committed key stays valid, and the digest shows later ones.
     case kGetClusterView.number:  // Nodes refuse a request that is based on an outdated map.
-    case kGetMapPage.number:
       return {.request_class = kPoll, .consistency = kCommitted};
+    case kGetMapPage.number:  // As for kGetClusterView.
+      return {.request_class = kMapPage, .consistency = kCommitted};
     case kGetSweepRecords.number:      // A chunk that a record shows as dead stays dead.
     case kPublishSweepRecords.number:  // The gateway publishes again in each new term.
       return {.request_class = kMaintenance, .consistency = kCommitted};

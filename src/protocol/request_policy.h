@@ -24,6 +24,7 @@ enum class RequestClass : uint8_t {
   kOwnership,  // Journals, lanes and the moves of volumes.
   kClientRecord,
   kPoll,
+  kMapPage,  // A starting gateway needs up to 1,200 in succession, which a share of the polls would never give it.
   kOperator,
   kLookup,
   kDamageReport,

@@ -1,5 +1,8 @@
 // A leader whose commits or whose thread are the bottleneck must not count its own delay against nodes and gateways.
+#include <gtest/gtest-spi.h>
+
 #include "protocol/journal_methods.h"
+#include "protocol/view_methods.h"
 #include "protocol/volume_methods.h"
 #include "tests/unit/controller/test_cluster.h"
 
@@ -8,12 +11,32 @@ namespace {
 
 class LateLeaderTest : public ControllerTest {
  protected:
-  // Sends the leader ten times as many heartbeats of the gateway as it can serve.
-  void overload_leader(const ScriptedGateway& gateway, Duration duration) {
+  // Starts 200 machines of 12 disks.
+  void start_large_cluster() {
+    controller_settings.initial_machine_count = 200;
+    controller_settings.placement.ranges_per_disk = 12;
+    start_cluster(controller_settings.initial_machine_count, 12);
+    ASSERT_TRUE(simulator.run_until([&] { return simulator.get_event_count("control_log.holders_created") > 0; }, 60s));
+  }
+
+  void restart_nodes() {
+    for (ScriptedNode& node : nodes) {
+      node.reply = make_error(ErrorCode::kUnavailable, "the node has restarted");
+      restart_node(node);
+    }
+  }
+
+  bool have_all_nodes_registered() const {
+    return std::ranges::all_of(nodes, [](const ScriptedNode& node) { return node.reply.has_value(); });
+  }
+
+  // Sends the leader ten times as many requests as it can serve.
+  template <typename Request, typename Response>
+  void overload_leader(Method<Request, Response> method, const Request& request, Duration duration) {
     SimulatedProcess& leader = *wait_for_leader().process;
     leader.set_event_cost("controller.request_started", 10ms);
     for (const Duration end_time = simulator.get_time() + duration; simulator.get_time() < end_time;) {
-      calls.spawn(client_rpc.call(kGatewayHeartbeat, leader.name + ":1", gateway.heartbeat));
+      calls.spawn(client_rpc.call(method, leader.name + ":1", request));
       simulator.run_for(1ms);
     }
   }
@@ -23,20 +46,13 @@ class LateLeaderTest : public ControllerTest {
 
 // The registrations are 60 transactions of 100 ms each, and every reply waits for what is staged before it.
 TEST_F(LateLeaderTest, RegistrationsAfterAPowerLossCauseNoTimeoutAndNoSuspicion) {
-  controller_settings.initial_machine_count = 200;
-  controller_settings.placement.ranges_per_disk = 12;
-  start_cluster(controller_settings.initial_machine_count, 12);
-  ASSERT_TRUE(simulator.run_until([&] { return simulator.get_event_count("control_log.holders_created") > 0; }, 60s));
+  ASSERT_NO_FATAL_FAILURE(start_large_cluster());
   wire::LocateVolumeRequest lookup;
   lookup.set_volume(create_volume("volume"));
 
   metadata.set_faults({.extra_latency = 50ms});
-  for (ScriptedNode& node : nodes) {
-    node.reply = make_error(ErrorCode::kUnavailable, "the node has restarted");
-    restart_node(node);
-  }
-  const auto has_reply = [](const ScriptedNode& node) { return node.reply.has_value(); };
-  for (const Duration deadline = simulator.get_time() + 15s; !std::ranges::all_of(nodes, has_reply);) {
+  restart_nodes();
+  for (const Duration deadline = simulator.get_time() + 15s; !have_all_nodes_registered();) {
     ASSERT_LT(simulator.get_time(), deadline);
     const Result<wire::LocateVolumeResponse> location = call(kLocateVolume, lookup);
     ASSERT_TRUE(location) << location.error().message;
@@ -44,6 +60,33 @@ TEST_F(LateLeaderTest, RegistrationsAfterAPowerLossCauseNoTimeoutAndNoSuspicion)
   EXPECT_GT(count_events("registration_deferred"), 0);
   EXPECT_EQ(count_events("disk_suspect"), 0);
   EXPECT_EQ(count_events("term_started"), 1);
+}
+
+// A row of docs/known-issues.md: the last assertion is expected to fail. A commit took 70 ms at 1,000 machines on VMs,
+// where the registrations may take 10 of the 60 s. A fifth of those machines get a fifth of that time.
+TEST_F(LateLeaderTest, RegistrationsFitTheirShareOfTheTimeAfterAPowerLoss) {
+  ASSERT_NO_FATAL_FAILURE(start_large_cluster());
+  metadata.set_faults({.extra_latency = 35ms});
+  const Duration start_time = simulator.get_time();
+  restart_nodes();
+  ASSERT_TRUE(simulator.run_until([&] { return have_all_nodes_registered(); }, 15s));
+  const double registration_seconds = to_seconds(simulator.get_time() - start_time);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(registration_seconds, 2), "registration_seconds");
+}
+
+TEST_F(LateLeaderTest, FloodOfPollsRefusesNoPageOfTheMap) {
+  start_cluster();
+  overload_leader(kGetClusterView, {}, 2s);
+  wire::GetMapPageRequest request;
+  request.set_last_version(1);
+  size_t page_count = 0;
+  calls.spawn([&]() -> Task<> {
+    while (page_count < 20 && co_await leader_client.call(kGetMapPage, request)) ++page_count;
+  });
+  overload_leader(kGetClusterView, {}, 10s);
+  EXPECT_GT(count_events("request_refused_early"), 0);
+  EXPECT_EQ(page_count, 20);
+  calls.cancel_all();
 }
 
 // The overload outlasts the pause of the failure detector, and the leader refuses 9 of 10 heartbeats.
@@ -55,7 +98,7 @@ TEST_F(LateLeaderTest, RefusedHeartbeatsDoNotReplaceARecoverer) {
   owner.process->cut_power();
   ASSERT_TRUE(simulator.run_until([&] { return count_events("takeover_started") == 1; }, 10s));
 
-  overload_leader(start_gateway("other"), 90s);
+  overload_leader(kGatewayHeartbeat, start_gateway("other").heartbeat, 90s);
   EXPECT_GT(count_events("request_shed"), 5 * count_events("request_started"));
   EXPECT_EQ(count_events("takeover_started"), 1);
   EXPECT_EQ(count_events("term_started"), 1);
@@ -64,11 +107,11 @@ TEST_F(LateLeaderTest, RefusedHeartbeatsDoNotReplaceARecoverer) {
 TEST_F(LateLeaderTest, ManyLateMachinesAreSuspectedOnlyAfterALongerSilence) {
   start_cluster();
   const ScriptedGateway& gateway = start_gateway("gateway");
-  overload_leader(gateway, 35s);
+  overload_leader(kGatewayHeartbeat, gateway.heartbeat, 35s);
   for (size_t index = 0; index < 5; ++index) nodes[index].process->cut_power();
-  overload_leader(gateway, 3s);  // An idle leader suspects them after 2 s.
+  overload_leader(kGatewayHeartbeat, gateway.heartbeat, 3s);  // An idle leader suspects them after 2 s.
   EXPECT_EQ(count_events("disk_suspect"), 0);
-  overload_leader(gateway, 7s);
+  overload_leader(kGatewayHeartbeat, gateway.heartbeat, 7s);
   EXPECT_EQ(count_events("disk_suspect"), 10);
 }
 
