@@ -45,3 +45,48 @@ One run each, and the host's load differed between them, so only the outcomes me
 ## The question for separate machines
 
 Does the power loss at 1,000 machines now end, and within 60 s? The leader needs a whole core for that, beside 9,000 stand-ins with TLS, which one shared host cannot give. The cluster is that of the first two runs.
+
+## The run on 39 VMs
+
+One run, with all changes above. **The power loss still does not end**, although the leader now keeps its term. Processors differ between VMs by up to a factor of 2, and tunnels carry the traffic.
+
+| | Earlier runs | This run | Target |
+|---|---|---|---|
+| The leader's thread, steady | 0.74, 0.77 | 0.81 | 0.5 |
+| Change of leader: term loaded, last gateway | 4.7 s, 8.8 s | 4.9 s, 7.7 s | 5 s |
+| First start: the map, its copies, the gateways | 124, 160, 107 and 167 s | 174, 373, 168 s | |
+| Power loss: reading the state | 37, 28 s | 20 s, of which 4 were in the election | |
+| Until the term is loaded | 48, 42 s | 34 s | |
+| Until all nodes have registered | | 59 s | |
+| Terms lost | 2, in the second run | 0 | |
+| Changes of suspicion | 38,000, in the second run | 3,500, all after 125 s | |
+| Journals opened after 190 s | 6,600 | 6,700 | |
+| Guests served after 190 s | 2% | 25% | All after 60 s |
+
+In the first start, 16 hosts poll the status without a pause, which bypasses admission. That may be why the copies are slow; it was not examined.
+
+Two limits remain.
+
+**Commits.** The leader made 144 in its first 10 s, so 14 a second of 126 keys. That explains the 25 s of the registrations, and probably the 70 to 100 journals a second that followed. A power loss changes about 100,000 keys, which is
+a minute at that rate. etcd logged only one slow transaction, so the 70 ms are the tunnels and the leader's own loop.
+
+**The fixed load grows as gateways return, until nothing is left.** The thread was saturated throughout, and the rate fell to 8 journals a second. The one profile, of 4 s at the end:
+
+| Share | Work |
+|---|---|
+| 20% | Ticks: 45 ms each, and 130 to 170 ms once a second with the owner monitor. They walk 14,000 journals in a `std::map`. |
+| 13% | Taking requests over from the connection threads, and node heartbeats |
+| 12% | Gateway heartbeats. After a refused one the next has all clients and usages, so a refusal makes more work. |
+| 7% | The rebalancer's summary of all disks, and the reassessment of repair targets |
+| Under 1% | Opening journals and moving volumes |
+
+One host of 16 never loaded its map. Its pages shared a class with the polls of 7,500 gateways, and one refused page ends a pass, which is the likely cause. They now have a class of their own, which only a unit test has checked.
+
+### What to try next
+
+| Change | Expected gain |
+|---|---|
+| One marker for a machine's restart instead of two for each disk | 13 keys per registration instead of 37 |
+| Several transactions per round trip of the loop, or more keys in one | The minute of commits |
+| Longer intervals for gateway heartbeats, and no full client reports, while the leader is overloaded | A quarter of the thread, when it is needed |
+| Ticks that visit only journals and disks whose state has changed | 20% of the thread in a restart, and 10% when steady |

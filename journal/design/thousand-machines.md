@@ -131,7 +131,7 @@ f49414f3, whose listeners drain their queues, on 39 other VMs. One run. The thre
 answered for 10 s". The second opened 130 journals a second, slowed to 25, and lost its term after 108 s. Each change of leader starts the storm again.
 
 Each host of 500 gateways had sent over 730,000 volume lookups for 12,500 guests, or about 60,000 a second in all, beside 8,000 heartbeats. The likely cause is that those lookups starve the nodes' heartbeats on the leader's one thread. That is inferred from
-counters: this run has no profile. The next step is to make a gateway without a journal send no lookups for its own volumes, and to answer node heartbeats ahead of all else.
+counters: this run has no profile. The next step is to make a gateway without a journal send no lookups for its own volumes, and to answer node heartbeats ahead of all else. [That guess was wrong](../bugs/power-loss-collapsed-the-leader.md).
 
 Real gateways through a rack's loss, a machine's rebuild and a power cut have run only on loopback.
 
