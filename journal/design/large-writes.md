@@ -98,7 +98,7 @@ and is not aged, since it writes in place. Strew's aged rows follow one pass of 
 | Depth 1, writes | 1,670; 1,890; 1,590 | 280; 230; 390 | | |
 
 **GC is the largest gap.** Random writes spread each chunk over its whole volume, so a sequential pass empties no chunk until its end. In another run GC moved 0.55 to 0.69 blocks per block written, and each cost
-more than a client's. By calculation even the best victims need about 0.5 over a whole pass, and 1 at its start, which is all that these 4 s cover. Only [chunks that hold a band of addresses](aged-reads.md#decrypting-in-place-and-reads-of-several-mib) would avoid that. [Larger steps and a slower pace](sequential-overwrites.md) have since removed part of it.
+more than a client's. By calculation even the best victims need about 0.5 over a whole pass, and 1 at its start, which is all that these 4 s cover. Only [chunks that hold a band of addresses](aged-reads.md#decrypting-in-place-and-reads-of-several-mib) would avoid that. [Larger steps](sequential-overwrites.md) have since removed part of it.
 
 ## Tried or considered, and not adopted
 

@@ -16,7 +16,6 @@
 #include "volume/chunk_write_group.h"
 #include "volume/closed_loop_detector.h"
 #include "volume/gc/merge_limiter.h"
-#include "volume/gc/overwrite_detector.h"
 #include "volume/journal_budget.h"
 #include "volume/loss/loss_state.h"
 #include "volume/sequential_stream.h"
@@ -99,7 +98,6 @@ class Volume {
   }
   SequentialStream& get_read_stream() { return read_stream_; }
   ClosedLoopDetector& get_closed_loop_detector() { return closed_loop_detector_; }
-  OverwriteDetector& get_overwrite_detector() { return overwrite_detector_; }
   // Held while the checkpoint is rewritten or carried forward.
   auto lock_checkpoint() { return checkpoint_lock_.acquire(); }
   bool is_checkpoint_locked() const { return checkpoint_lock_.get_available() == 0; }
@@ -220,7 +218,6 @@ class Volume {
   ChunkWriteQueue chunk_writes_;
   SequentialStream read_stream_;
   ClosedLoopDetector closed_loop_detector_;
-  OverwriteDetector overwrite_detector_;
   std::optional<BlockSet> tentative_blocks_;
   std::shared_ptr<JournalScanner> former_journal_;
   std::optional<uint32_t> raised_client_flag_;

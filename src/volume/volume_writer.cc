@@ -64,11 +64,10 @@ double get_journal_fill(const VolumeContext& context) {
 }
 
 // Returns the back-pressure on a write of size_bytes. Trims have none.
-Duration reserve_write(Volume& volume, uint64_t offset, uint64_t size_bytes) {
+Duration reserve_write(Volume& volume, uint64_t size_bytes) {
   const TimePoint now = volume.get_runtime().now();
   volume.set_last_write_time(now);
   if (size_bytes == 0) return {};
-  volume.get_overwrite_detector().record_write(get_touched_blocks(offset, size_bytes), now);
   VolumeContext& context = volume.get_context();
   const Duration delay =
       context.pacer.reserve_write(divide_rounding_up(size_bytes, kBlockBytes), get_journal_fill(context), now);
@@ -356,7 +355,7 @@ Task<Result<>> write_volume(Volume& volume, WriteRequest request, TimePoint dead
   if (request.size_bytes == 0) co_return co_await probe_write(volume, deadline);
   const auto tracker = volume.track_write();
   const bool has_data = !request.data.empty();
-  const Duration delay = reserve_write(volume, request.offset, request.data.size());
+  const Duration delay = reserve_write(volume, request.data.size());
   if (delay > Duration()) co_await wait_for_pacer(volume.get_context(), delay);
   std::vector<Task<Result<>>> parts;
   for (uint64_t done_bytes = 0; done_bytes < request.size_bytes;) {

@@ -21,7 +21,7 @@ class AgedVolumeTest : public SessionFixture {
     ClusterSettings settings{.machine_count = 16,
                              .disk_bytes = 80 * kMiB,
                              .gateway_count = 2,
-                             .volume_count = 1,
+                             .volume_count = 2,
                              .volume_bytes = kVolumeBlocks * kBlockBytes};
     settings.gateway = {};
     settings.gateway.volume.chunk_blocks = kLargeWriteBlocks;
@@ -57,13 +57,13 @@ class AgedVolumeTest : public SessionFixture {
   void write_sequentially() {
     uint64_t end_block = 0;
     write_until(
-        0, kLargeWriteBlocks, [&] { return end_block == kVolumeBlocks; },
+        0, kLargeWriteBlocks, [&] { return end_block == used_blocks; },
         [&](uint64_t /*writer_index*/) { return std::exchange(end_block, end_block + kLargeWriteBlocks); });
   }
 
   void write_randomly_until(size_t gateway_index, const std::function<bool()>& is_done) {
     write_until(gateway_index, kSmallWriteBlocks, is_done, [&](uint64_t writer_index) {
-      const uint64_t row_index = random.generate_below(kVolumeBlocks / kSmallWriteBlocks / kWriterCount);
+      const uint64_t row_index = random.generate_below(used_blocks / kSmallWriteBlocks / kWriterCount);
       return (row_index * kWriterCount + writer_index) * kSmallWriteBlocks;
     });
   }
@@ -71,7 +71,7 @@ class AgedVolumeTest : public SessionFixture {
   void verify_volume(size_t gateway_index) {
     SimulatedProcess& gateway = get_gateway(gateway_index);
     const std::unique_ptr<Session> session = open_session(gateway, 0).value();
-    for (uint64_t first = 0; first < kVolumeBlocks; first += kMaxChunkBlocks) {
+    for (uint64_t first = 0; first < used_blocks; first += kMaxChunkBlocks) {
       const Buffer data =
           flatten(gateway.run(session->read(first * kBlockBytes, kMaxChunkBlocks * kBlockBytes)).value());
       for (uint64_t index = 0; index < kMaxChunkBlocks; ++index) {
@@ -84,9 +84,10 @@ class AgedVolumeTest : public SessionFixture {
   void age_volume(uint64_t block_count) {
     ASSERT_TRUE(simulator.run_until([&] { return providers.size() == 2; }, 10s));
     write_sequentially();
-    write_randomly_until(0, [&] { return written_blocks >= kVolumeBlocks + block_count; });
+    write_randomly_until(0, [&] { return written_blocks >= used_blocks + block_count; });
   }
 
+  uint64_t used_blocks = kVolumeBlocks;  // The prefix of volume 0 that is written.
   SeededRandom random{get_test_seed()};
   std::vector<uint64_t> stamps = std::vector<uint64_t>(kVolumeBlocks);
   uint64_t written_blocks = 0;
@@ -97,7 +98,31 @@ TEST_F(AgedVolumeTest, SequentialOverwriteMovesFewBlocksAndIsNeverBlocked) {
   const uint64_t initial_blocks = simulator.get_event_count("gc.blocks_written");
   const uint64_t initial_blocked_count = simulator.get_event_count("volume.write_delayed");
   write_sequentially();
-  EXPECT_LT(simulator.get_event_count("gc.blocks_written") - initial_blocks, kVolumeBlocks / 4);
+  EXPECT_LT(simulator.get_event_count("gc.blocks_written") - initial_blocks, kVolumeBlocks / 2);
+  EXPECT_EQ(simulator.get_event_count("volume.write_delayed"), initial_blocked_count);
+  verify_volume(0);
+}
+
+// GC delays only the writes of its own gateway, so the space that it keeps free is all that another one has.
+// A cluster that is full for 1 s purges its trash.
+TEST_F(AgedVolumeTest, SequentialOverwriteLeavesSpaceForAnotherGateway) {
+  constexpr uint64_t kFilledBlocks = 112 * kMiB / kBlockBytes;
+  used_blocks = 352 * kMiB / kBlockBytes;
+  age_volume(used_blocks);
+  const uint64_t initial_blocked_count = simulator.get_event_count("volume.write_delayed");
+  SimulatedProcess& gateway = get_gateway(1);
+  const std::unique_ptr<Session> session = open_session(gateway, 1).value();
+  const uint64_t start_blocks = written_blocks + used_blocks * 60 / 100;
+  const auto fill_volume = [&]() -> Task<> {
+    while (written_blocks < start_blocks) co_await sleep_for(10ms);
+    for (uint64_t first = 0; first < kFilledBlocks; first += kLargeWriteBlocks) {
+      EXPECT_TRUE(is_success(co_await session->write(first * kBlockBytes, make_block('a', kLargeWriteBlocks))));
+    }
+  };
+  TaskScope filler(gateway);
+  filler.spawn(fill_volume());
+  write_sequentially();
+  gateway.run(filler.join());
   EXPECT_EQ(simulator.get_event_count("volume.write_delayed"), initial_blocked_count);
   verify_volume(0);
 }

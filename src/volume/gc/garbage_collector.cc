@@ -97,7 +97,6 @@ Task<Selection> GarbageCollector::select_chunks(Volume& volume, double min_score
     if (count % kItemsPerYield == 0) co_await yield_to_io();
   }
   Selection selection = selector.take_selection();
-  selection.is_being_overwritten = volume.get_overwrite_detector().is_overwriting(index.get_live_blocks(), now);
   history.examination.reset();
   if (selection.victims.empty() && !may_change) history.examination = examination;
   co_return selection;
@@ -130,9 +129,7 @@ Task<std::vector<GarbageCollector::Proposal>> GarbageCollector::rank_volumes() {
     co_await yield_to_io();
   }
   stored_blocks_ = stored_blocks;
-  std::ranges::stable_sort(proposals, std::greater(), [](const Proposal& entry) {
-    return std::pair(get_paced_score(entry.selection), entry.selection.score);
-  });
+  std::ranges::stable_sort(proposals, std::greater(), [](const Proposal& entry) { return entry.selection.score; });
   co_return proposals;
 }
 
@@ -148,12 +145,11 @@ double GarbageCollector::get_space_budget_blocks() const {
 // Returns false at the deadline, and once the pass, if any, is finished.
 Task<bool> GarbageCollector::wait_until_due(const Selection& selection, TimePoint deadline,
                                             const CollectionPass* pass) {
-  const bool is_sparse =
-      !selection.is_being_overwritten && get_utilization(selection.victims.front()) <= kMinCollectionThreshold;
+  const bool is_sparse = get_utilization(selection.victims.front()) <= kMinCollectionThreshold;
   while (pass == nullptr || !pass->is_finished()) {
     const TimePoint now = context_.services.runtime.now();
     const double free_fraction = context_.services.chunks.get_free_fraction();
-    const double ratio = get_reclaim_ratio(get_paced_score(selection), free_fraction);
+    const double ratio = get_reclaim_ratio(selection.score, free_fraction);
     const double idle_factor = std::max(get_idle_factor(ratio), is_sparse ? 1.0 : 0.0);
     context_.pacer.set_pace({.reclaim_ratio = ratio,
                              .idle_blocks_per_second = idle_factor * kIdleReclaimBlocksPerSecond,

@@ -17,7 +17,6 @@ constexpr double kMinAgeWeight = 0.2;
 constexpr double kFreeFractionAtUnitScore = 0.025;
 constexpr double kFreeFractionExponent = 1.5;
 constexpr double kMaxReclaimRatio = 2;
-constexpr double kMaxOverwrittenScore = 1;
 constexpr size_t kMaxTimelineSamples = 32;
 
 double get_balanced_score(double free_fraction) {
@@ -76,10 +75,6 @@ uint64_t truncate_victims(std::vector<ChunkUsage>& victims, uint64_t max_blocks)
 
 uint64_t get_pass_blocks(uint64_t min_chunk_count, uint32_t chunk_blocks, uint64_t extent_count) {
   return std::max(min_chunk_count * chunk_blocks, get_changes_per_pass(extent_count, kMinScannedExtentsPerMovedBlock));
-}
-
-double get_paced_score(const Selection& selection) {
-  return selection.is_being_overwritten ? std::min(selection.score, kMaxOverwrittenScore) : selection.score;
 }
 
 void VictimSelector::add_candidate(const Candidate& candidate) {

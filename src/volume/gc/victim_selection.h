@@ -46,13 +46,8 @@ struct Candidate {
 struct Selection {
   std::vector<ChunkUsage> victims;  // The best first.
   double score = 0;
-  bool has_more = false;              // Further candidates were left for a later pass.
-  bool is_being_overwritten = false;  // A client overwrites the volume sequentially.
+  bool has_more = false;  // Further candidates were left for a later pass.
 };
-
-// The score that sets GC's pace. A sequential overwrite makes chunks ever cheaper, and then frees them for nothing. So
-// they are collected only to keep a minimum of space free.
-double get_paced_score(const Selection& selection);
 
 // Selects the best candidates of a volume, which hold get_pass_blocks live blocks if there are enough, or none if
 // rewriting them would save too little for the scan of the index. Each call takes logarithmic time.
