@@ -18,24 +18,24 @@ The figures are blocks moved per block written. Each variant moves 0.99 to 1.01 
 | Variant | First fifth | Whole pass |
 |---|---|---|
 | Before: steps of 2 chunks | 0.95 | 0.52 |
-| Steps of 4; of 8 chunks, each sorted by address | 0.79; 0.69 | 0.43; 0.39 |
+| **Steps of 4; of 8 chunks, each sorted by address** | 0.79; 0.69 | 0.43; 0.39 |
 | The victims of a pass ordered by address instead of age | 0.86 | 0.49 |
 | Chunks that die by themselves reduce the backlog | 0.94 | 0.49 |
 | Flushes sort 2; 3 chunks together | 0.88; 0.80 | 0.44; 0.40 |
 | The score that sets the pace is capped at 1 | 0.92 | 0.39 |
 | The cap, and no victims within 6% of the volume ahead of the writer | 0.93 | 0.39 |
 | The cap, and steps of 4 | 0.72 | 0.28 |
-| **The cap, and steps of 8** | 0.64 | 0.22 |
+| The cap, and steps of 8 | 0.64 | 0.22 |
 | The cap, and steps of 16 | 0.53 | 0.18 |
-| The chosen row, with victims by address | 0.59 | 0.21 |
-| The chosen row, with the credit for dead chunks | 0.53 | 0.19 |
-| The chosen row, without victims within 15% ahead | 0.65 | 0.20 |
-| The chosen row, with flushes of 2; 3 chunks | 0.59; 0.53 | 0.15; 0.12 |
-| At 50% live data: before; chosen | 0.38; 0.04 | 0.27; 0.07 |
+| The cap and 8, with victims by address | 0.59 | 0.21 |
+| The cap and 8, with the credit for dead chunks | 0.53 | 0.19 |
+| The cap and 8, without victims within 15% ahead | 0.65 | 0.20 |
+| The cap and 8, with flushes of 2; 3 chunks | 0.59; 0.53 | 0.15; 0.12 |
+| At 50% live data: before; the cap and 8 | 0.38; 0.04 | 0.27; 0.07 |
 | At 80% | 1.50; 0.91 | 0.74; 0.34 |
-| Chosen, with volumes of 12,000 MiB | 0.63 | 0.21 |
+| The cap and 8, with volumes of 12,000 MiB | 0.63 | 0.21 |
 
-- **The pacing was half of the problem.** Cheap victims make GC keep more space free, up to 13%. That is right when they stay cheap, but here they go on to die for nothing.
+- **The pacing was half of the problem.** Cheap victims make GC keep more space free, up to 13%. Here they would go on to die for nothing. But [other gateways need that space](#the-cap-was-built-and-removed).
 - What counts is the number of chunks that are sorted together, not their share of the volume. So the gain holds for large volumes.
 - **Wrong guess:** that GC should skip what is just ahead of the writer. A chunk is spread over too much of the volume for that to matter, and with 15% the model ran out of victims.
 - Sorted flushes gain most per chunk, but were not built. To sort 3 chunks, a volume must flush half of its memtable early, and a shorter journal [raises the cloud load's amplification](garbage-collection.md#the-bound-of-separation).
@@ -47,11 +47,24 @@ The figures are blocks moved per block written. Each variant moves 0.99 to 1.01 
 
 - A step takes a quarter of GC's space budget, from 2 to 8 chunks. At most 16 are in flight, as before. It reads and writes 2 chunks at a time, and one more for each chunk of backlog.
   So clients meet the same bursts as before.
-- The cap applies to a volume whose writes have advanced through a 32nd of its data, and mostly still do. Capping for all large writes would be simpler, but random ones leave garbage that nothing frees.
-- Under the cap GC keeps 2.5 to 5% free, as it does anyway at 70% live data.
 - A delayed write resumes when the backlog is back within its allowance. At the highest pressure one write of 1 MiB reserves the longest delay, 250 ms, so a whole queue slept long after GC had caught up.
 
-## Results
+## The cap was built and removed
+
+It applied to a volume whose writes had advanced through a 32nd of its data, and let the free space fall to 2.5 to 5%. **Wrong guess:** that this is safe because GC keeps no more at 70% live data anyway.
+A gateway's backlog delays only its own writes. When a second gateway filled a new volume meanwhile, the first held all the garbage and collected it too late. The used space rose from 87% to 94 or 95% in four runs,
+and in one the cluster became read-only and **purged an entry of the trash**. Without the cap it never rose above its start. The model and every run below had one gateway, so none could show this.
+`AgedVolumeTest.SequentialOverwriteLeavesSpaceForAnotherGateway` has 20 blocked writes with the cap, and none without. A safe cap needs back-pressure between gateways.
+
+## Results without the cap
+
+The model promises 0.43 with steps of 4 and 0.39 with 8, against 0.52. `AgedVolumeTest` had 0.39 against 0.43. One run on real processes, by the method below but at a load average of 190 to 250,
+moved 0.44 against 0.52. **It showed no gain in rate:** 97 against 96 MiB per CPU second, and 156 against 183 MiB/s, with the two passes 10 s apart. The new code had 14 waits of blocked writes, and the old none.
+The aging cost no more, at 4,869 against 4,630 IOPS per core. **So the gap to the peer remains.**
+
+## Results with the cap
+
+These are not the product's figures.
 
 Old and new ran at the same time on the same 6 cores of an EPYC VM, at a load average of 55 to 120. Each had 16 disks of 512 MiB and one gateway, and `strew_load` checked every read, and all data at the end.
 The volumes were aged, read once, and overwritten once in address order at depth 8. On disks this small a step has about 4 chunks. It has 8 once a gateway's share of the free space is 256 MiB.
