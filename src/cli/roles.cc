@@ -39,8 +39,11 @@ constexpr Duration kShutdownTimeout = 5s;
 // Covers the memtables and the buffers of flushes and GC.
 constexpr size_t kGatewayThreadHeapBytes = 768 * kMiB;
 
-// Covers what a rebuild has in flight in both directions.
 constexpr uint32_t kMaxDefaultGatewayBulkThreadCount = 4;
+// On a busy host, a process's share of the cores is divided among its runnable threads. A flush would otherwise leave
+// the main thread a fifth of it (journal/design/yielding-bulk-threads.md).
+constexpr int kGatewayBulkNiceIncrement = 5;
+// Covers what a rebuild has in flight in both directions.
 constexpr size_t kNodePoolBytes = 256 * kMiB;
 constexpr size_t kResidentPoolBytesPerDisk = 16 * kMiB;
 constexpr size_t kMaxResidentPoolBytesPerHost = 3 * kGiB;
@@ -292,6 +295,7 @@ class GatewayProcess {
       return std::unexpected(runtime.error());
     }
     (*runtime)->set_copy_thread_count(config_.gateway_copy_thread_count);
+    (*runtime)->set_bulk_nice_increment(kGatewayBulkNiceIncrement);
     (*runtime)->set_max_extra_poll_count(config_.gateway_extra_poll_count);
     Gateway gateway(**runtime, threads_.get_settings(index));
     states_[index].runtime = runtime->get();

@@ -46,9 +46,9 @@ Executor& LinuxRuntime::start_worker_loop(size_t thread_index) {
   std::promise<Executor*> promise;
   std::future<Executor*> executor = promise.get_future();
   loop.thread = std::jthread([&loop, thread_index, is_bulk, name = logger_.name(), policy = poll_policy_,
-                              started = std::move(promise)]() mutable {
+                              nice_increment = bulk_nice_increment_, started = std::move(promise)]() mutable {
     if (is_bulk) {
-      configure_bulk_thread();
+      configure_bulk_thread(nice_increment);
     } else {
       configure_latency_thread();
     }

@@ -40,6 +40,8 @@ class LinuxRuntime : public Runtime {
   // The default of 0 disables polling.
   void set_busy_poll_time(Duration time) { poll_policy_ = PollPolicy(time); }
   void set_copy_thread_count(unsigned thread_count) { ring_->set_copy_thread_count(thread_count); }
+  // Lowers the priority of the bulk threads that start later.
+  void set_bulk_nice_increment(int increment) { bulk_nice_increment_ = increment; }
   // Requires that this program handles kDeviceHelperCommand.
   void enable_device_helpers() { uses_device_helpers_ = true; }
   // For profiling. The loop calls observer once in each iteration.
@@ -84,6 +86,7 @@ class LinuxRuntime : public Runtime {
   spdlog::logger logger_;
   ListenerTable listeners_;
   PollPolicy poll_policy_;
+  int bulk_nice_increment_ = 0;
   bool uses_device_helpers_ = false;
   Function iteration_observer_;
   Semaphore lookup_slots_{4};  // Bounds the threads that resolve host names.

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <thread>
 
 namespace strew {
@@ -53,10 +54,11 @@ void raise_resource_limits() {
 }
 
 // SCHED_BATCH never preempts on waking.
-void configure_bulk_thread() {
+void configure_bulk_thread(int nice_increment) {
   ::pthread_setname_np(::pthread_self(), "strew-bulk");
-  const SchedulingAttributes attributes{
-      .policy = SCHED_BATCH, .nice = ::getpriority(PRIO_PROCESS, 0), .slice_ns = kShortestSliceNs};
+  const SchedulingAttributes attributes{.policy = SCHED_BATCH,
+                                        .nice = std::min(::getpriority(PRIO_PROCESS, 0) + nice_increment, PRIO_MAX - 1),
+                                        .slice_ns = kShortestSliceNs};
   ::syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 

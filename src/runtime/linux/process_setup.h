@@ -16,8 +16,9 @@ void start_background_thread(std::function<void()> function);
 // Raises the soft limits on open files and locked memory to the hard limits.
 void raise_resource_limits();
 
-// Names the calling thread, keeps it from preempting others, and requests the shortest time slice.
-void configure_bulk_thread();
+// Names the calling thread, keeps it from preempting others, and requests the shortest time slice. nice_increment is
+// added to the nice value that it has inherited.
+void configure_bulk_thread(int nice_increment);
 // Whether the calling thread has got that slice. Linux ignores the request before 6.12.
 bool has_shortest_time_slice();
 // Names the calling thread. It keeps the scheduling policy of the main thread.

@@ -1,6 +1,9 @@
+#include <sys/resource.h>
+
 #include <future>
 
 #include "runtime/linux/process_setup.h"
+#include "runtime/thread.h"
 #include "tests/unit/runtime/linux/linux_fixture.h"
 
 namespace strew {
@@ -30,6 +33,16 @@ TEST_F(LoopTest, ThreadOfACancelledTaskMayOutliveTheRuntime) {
   EXPECT_FALSE(mailbox.expired());
   release.set_value();
   while (!mailbox.expired()) std::this_thread::yield();
+}
+
+TEST_F(LoopTest, NiceIncrementAppliesOnlyToBulkThreads) {
+  const int initial_nice = ::getpriority(PRIO_PROCESS, 0);
+  runtime->set_bulk_nice_increment(3);
+  const WorkerThreads threads(*runtime, 1, 1);
+  const auto get_nice = []() -> Task<int> { co_return ::getpriority(PRIO_PROCESS, 0); };
+  EXPECT_EQ(run(runtime->choose_bulk_thread().run(get_nice)), std::min(initial_nice + 3, 19));
+  EXPECT_EQ(run(runtime->get_thread(kFirstLatencyThreadIndex).run(get_nice)), initial_nice);
+  EXPECT_EQ(run(get_nice()), initial_nice);
 }
 
 TEST_F(LoopTest, ReceivesASignalThatArrivesWhileItWaits) {
