@@ -108,7 +108,7 @@ Fixed batches passed the simulations, but `test_first_reported_rate_of_a_rebuild
 
 ### Batches by the node's rate
 
-Batches now have the bytes that the node has received in about 50 ms, up to 4 chunks. A node with slow disks keeps single chunks, so that test holds, and a paced link or a busy processor no longer costs 4 times the requests.
+Batches now have the bytes that the node has received in about 50 ms, up to 4 chunks ([later 2](yielding-bulk-threads.md#bounding-the-bursts)). A node with slow disks keeps single chunks, so that test holds, and a paced link or a busy processor no longer costs 4 times the requests.
 
 `full-rate` with 1 GiB lost and 100 IOPS, on 6 shared cores of a Zen 5 VM, with windows and pieces fixed at their sizes on an idle VM. One failure each, under perf:
 

@@ -61,9 +61,36 @@ A coroutine is not interrupted. In one rebuild, those of over 0.3 ms took 175 ms
 | And link windows of 1 MiB, and batches of 2 chunks | 407 | 1.8; 4.6 | 7; 10 |
 | And slices of 0.1 ms for the other threads | 346 | 2.8; 5.2 | 16; 23 |
 
-Yielding cuts the p99 to a third, and may cost 4% of the rate. Only the windows of 1 MiB then left the noise. They cost 12% more, and cannot fill a faster link.
+Yielding cuts the p99 to a third, and may cost 4% of the rate. Link windows of 1 MiB cost 12% more, and cannot fill a faster link.
 
-Reed-Solomon took 725 s with yielding, at a p99 of 100 and 129 ms. With batches of 2 chunks and 96 MiB per node it took 748 s, at 51 and 74 ms. It reads 2.9 times as many bytes, in large reads already, so no simple gain was found.
+## Bounding the bursts
+
+A link's window also covered up to 17.5 ms of waiting for busy threads. After such a wait, all of it can enter the link at once. Another VM, with yielding in every row:
+
+| Nice of [the gateways' bulk threads](#a-gateways-flush) | Chunks per batch | Window for busy threads | Projected, s | Worst second's p99 of reads; writes, ms | Longest request, ms |
+|---|---|---|---|---|---|
+| 0 | 4 | Unbounded | 321 | 9; 13 | 29 |
+| 5 | 4 | Unbounded | 339 | 15; 22 | 33 |
+| 5 | 2 | Unbounded | 330 | 14; 21 | 31 |
+| **5** | **2** | **1 MiB** | **349** | **6; 9** | **14** |
+| 5 | 2 | 0.5 MiB | 349 | 6; 8 | 15 |
+| 10 | 2 | 1 MiB | 373 | 6; 10 | 17 |
+
+The bold row was built, for about 7% of the rate. The bound is what matters: neither smaller batches nor nice gained anything without it. Whether it needs them was not separated, and the second and third rows lost more time to the VM's host.
+The bound is 1.25 ms of the rate where that is more, so that a fast link keeps a window in proportion.
+
+| With yielding, 2 GiB lost | Projected, s | Worst second's p99 of reads; writes, ms |
+|---|---|---|
+| Reed-Solomon, nice 0, 3 GiB lost | 725 | 100; 129 |
+| That, with batches of 2 chunks and 96 MiB per node | 748 | 51; 74 |
+| Reed-Solomon, nice 5 | 662 | 54; 76 |
+| Nice 10 | 696 | 15; 25 |
+| **Nice 5, and the bound** | **768** | **8; 13** |
+| `quarter-rate`, nice 0; 5 | 134; 138 | 12; 20, 9; 24 |
+| The pacer's peak rule adds at most 15%, nice 0; 5 | 132; 133 | 9; 17, 9; 24 |
+| It adds at most 1% | 147 | 9; 26 |
+
+Reed-Solomon reads 2.9 times as many bytes, in large reads already, so no simple gain was found for its rate. The peak rule paces incoming links of 312 MB/s at 380 to 480, which is hardly pacing. But a limit for it gained nothing beyond the noise, and was not built.
 
 ## A gateway's flush
 
@@ -83,3 +110,6 @@ So the main thread got 0.2 of a core where it needed 0.45, and its backlog grew 
 | Nice 10 for all bulk threads, without yielding | 35 |
 
 Nice 10 for the nodes' bulk threads made one rebuild take 5 times as long, and stays [rejected](../measurements/rebuild-latency-by-stage.md).
+
+A gateway's bulk threads now have nice 5, which leaves its main thread 43% of the share instead of 20%. A flush that falls behind slows the writes, and so gets the main thread's time. Nice 10 may be better for latency, but beside a spinning thread
+of its own scheduling group a bulk thread then gets 0.09 of that thread's time, instead of 0.25. Handshakes also run there.

@@ -15,6 +15,8 @@ struct LinkScheduler {
                                                    .min_piece_bytes = 32 * kKiB,
                                                    .min_window_bytes = 448 * kKiB,
                                                    .max_jitter = 25ms,
+                                                   .max_thread_delay_bytes = kMiB,
+                                                   .min_covered_thread_delay = 1250us,
                                                    .paced_utilization = 0.93};
 
   explicit LinkScheduler(Executor& executor, const WindowSettings& ingress_settings = kDefaultSettings,

@@ -132,7 +132,9 @@ void WindowEstimator::finish_sample(TimePoint now) {
   const Duration max_unqueued_delay = (settings_.target_delay + std::min(thread_delay, settings_.target_delay)) / 2;
   const bool has_standing_queue = sample_.min_latency - base_latency >= max_unqueued_delay;
   if (!has_standing_queue) {
-    target_bytes += std::min(rate * to_seconds(thread_delay), static_cast<double>(settings_.max_thread_delay_bytes));
+    const double max_bytes = std::max(static_cast<double>(settings_.max_thread_delay_bytes),
+                                      rate * to_seconds(settings_.min_covered_thread_delay));
+    target_bytes += std::min(rate * to_seconds(thread_delay), max_bytes);
   }
   // Whole pieces leave part of the window unused, so without a queue the rate understates the capacity. A paced
   // link has no queue with any window.

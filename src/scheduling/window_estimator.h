@@ -40,6 +40,8 @@ struct WindowSettings {
   Duration max_jitter{};  // The limit of the JitterAllowance.
   // Bounds the part of the window that covers busy threads, all of which can queue in the resource at once.
   size_t max_thread_delay_bytes = SIZE_MAX;
+  // A thread delay of up to this long is covered even beyond max_thread_delay_bytes, which a fast resource needs.
+  Duration min_covered_thread_delay{};
   size_t max_window_bytes = 64 * kMiB;
   Duration probe_interval = 2s;
   double paced_utilization = 0;  // Of the RatePacer.

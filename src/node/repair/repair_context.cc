@@ -10,8 +10,9 @@ namespace {
 constexpr Duration kIdlePeriod = 10s;
 // A Clay repair then reads at most 2.75 / (1 - 1 / 16) = 2.93 bytes per byte.
 constexpr size_t kReadBytesPerHedgedByte = 16;
-// All reads of a batch go to 11 disks, so a link needs this many batches in progress.
-constexpr size_t kMinBatchesPerBudget = 8;
+// All reads of a batch go to 11 disks, so a link needs many batches in progress. Larger ones also arrive in bursts that
+// delay client requests (journal/design/yielding-bulk-threads.md).
+constexpr size_t kMinBatchesPerBudget = 16;
 
 }  // namespace
 

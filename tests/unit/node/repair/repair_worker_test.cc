@@ -635,7 +635,7 @@ TEST_F(RepairWorkerTest, FastNodeMergesTheReadsOfAHelperAndAnAbsentFragmentAffec
   const ChunkId damaged = add_clay_chunk();
   for (int count = 2; count < kChunkCount; ++count) add_clay_chunk();
   EXPECT_EQ(rebuild_member(0), 11 * kChunkCount);  // The node's rate is not known yet.
-  EXPECT_EQ(rebuild_member(1), 11 * kChunkCount / 4);
+  EXPECT_EQ(rebuild_member(1), 11 * kChunkCount / 2);
 
   get_member(5).fragments[damaged][5] = {};
   rebuild_member(2);
