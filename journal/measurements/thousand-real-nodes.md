@@ -16,7 +16,7 @@ A node has 12 sparse files of 4 GiB on its VM's one virtual disk, one bulk threa
 
 ## Results
 
-2e642147 with the three changes that followed it: the lower priority of a gateway's bulk threads, the bounded bursts of background transfers, and GC's usual free space in a sequential overwrite.
+66ce19cf without 75841725, which gave the pages of the map their own request class.
 The first disk failed 10 minutes after the start, when the nodes had opened all their connections.
 
 | | Unthrottled | Links of 5 MB/s, disks of 1 MB/s |
@@ -72,7 +72,7 @@ and it assumes that the others can carry the extra bytes, which 20 nodes on one 
 
 ## Mistakes
 
-The two clusters took 133 core-hours.
+The two clusters took about 135 core-hours.
 
 - The third failure's data was written at 60 MB/s into one machine's ranges. That machine was avoided as slow and had to catch up, and the data lay on fewer source disks, which probably explains its sender of 3.05.
 - Restarting the loaders for that fill broke the connections of a read-back that was still running.
