@@ -137,6 +137,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Two side effects of the faster takeovers](bugs/side-effects-of-faster-takeovers.md)
 - [A scrub stayed on an executor that could not reach a member](bugs/scrub-stayed-on-a-partitioned-executor.md)
 - [The hedge budget never refilled](bugs/hedge-budget-never-refilled.md)
+- [Status omitted a batch whose replies were lost](bugs/status-omitted-a-batch-without-replies.md)
 - [Status counted what it had not verified](bugs/status-before-a-first-answer.md)
 - [`loss list` omitted a new clone of a damaged snapshot](bugs/clone-of-a-damaged-snapshot-was-not-listed.md)
 - [`loss revert` undid an acknowledged trim](bugs/loss-revert-undid-a-trim.md)
