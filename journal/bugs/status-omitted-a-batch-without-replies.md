@@ -12,3 +12,5 @@ report. The [earlier fix](status-before-a-first-answer.md) covered a batch that 
 the count for every batch. The error lasts until the replies arrive, or until the gateway stops reporting or is replaced.
 
 **Fix.** Open. A stalled batch has to count as 10 slices, less those on disks that are down.
+
+**Test.** `StatusTest.BatchWithTenSlicesCountsWhileItsRepliesAreLost`, which is expected to fail.

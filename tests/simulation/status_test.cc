@@ -1,5 +1,6 @@
 // Status agrees with the state of the data and with what clients experience.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/api_methods.h"
 #include "tests/simulation/session_fixture.h"
@@ -167,6 +168,26 @@ TEST_F(StatusTest, WritesThatReachTenMachinesLowerTheToleratedFailures) {
   ASSERT_TRUE(is_success(write_blocks(0, 0, 'b')));
   simulator.run_for(1s);
   EXPECT_EQ(get_json("/v1/status").at("tolerated_failure_count"), 2);
+}
+
+// A row of docs/known-issues.md: the check of tolerated_failure_count is expected to fail.
+TEST_F(StatusTest, BatchWithTenSlicesCountsWhileItsRepliesAreLost) {
+  const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
+  const auto& durable_batches = cluster.get_durability_monitor().get_committed_batches();
+  const size_t initial_batch_count = durable_batches.size();
+  for (const size_t index : {0, 1}) simulator.get_network().partition(get_gateway(0), cluster.get_node(index).process);
+  simulator.get_network().block_link(cluster.get_node(2).process, get_gateway(0));
+  bool has_reply = false;
+  TaskScope write(get_gateway(0));
+  write.spawn([&]() -> Task<> { has_reply = (co_await session->write(0, make_block('b'))).has_value(); });
+  simulator.run_for(1500ms);
+  ASSERT_EQ(durable_batches.size(), initial_batch_count + 1);
+  ASSERT_FALSE(has_reply);
+  const nlohmann::json status = get_json("/v1/status");
+  ASSERT_THAT(status.at("problems").dump(), HasSubstr("gateway0 cannot write"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.at("tolerated_failure_count"), 2), "tolerated_failure_count");
+  simulator.get_network().heal();
+  ASSERT_TRUE(simulator.run_until([&] { return has_reply; }, 20s));
 }
 
 TEST_F(StatusTest, GatewaysThatCannotWriteMakeItReadOnlyAfterThreeSeconds) {
