@@ -136,6 +136,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 
 ## Measurements
 
+- [The final figures of 0.3.0](measurements/final-figures-of-0.3.0.md)
 - [The acceptance check](measurements/acceptance-check.md)
 - [The baseline](measurements/baseline.md)
 - [Churn and priority on real processes](measurements/churn.md)
@@ -148,17 +149,17 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [The main job on 1,000 real nodes](measurements/thousand-real-nodes.md)
 - [Measuring one node, and checking its threads](measurements/node-benchmark.md)
 - [A node with full catalogs](measurements/full-catalogs.md)
-- [Performance of 0.1.0](measurements/performance-0.1.0.md)
-- [Performance of 0.2.0](measurements/performance-0.2.0.md)
-- [The real request mix, and the first gains of 0.3.0](measurements/first-gains-of-0.3.0.md)
 - [The release check of 0.3.0](measurements/release-check-0.3.0.md)
-- [The runs behind the published figures](measurements/performance-runs.md)
 - [Runs on separate machines](measurements/separate-machines.md)
 - [The soak](measurements/soak.md)
 - [Stalls of over 100 ms](measurements/stalls.md)
 - [Where a request's milliseconds go during a rebuild](measurements/rebuild-latency-by-stage.md)
 - [Where the time of the main job goes](measurements/where-the-time-goes.md)
 - [Why the cloud load's benchmark has a write amplification of 4](measurements/cloud-load-amplification.md)
+- [Performance of 0.1.0](measurements/performance-0.1.0.md). **Partly superseded** by [final-figures-of-0.3.0](measurements/final-figures-of-0.3.0.md)
+- [Performance of 0.2.0](measurements/performance-0.2.0.md). **Superseded** by [final-figures-of-0.3.0](measurements/final-figures-of-0.3.0.md)
+- [The real request mix, and the first gains of 0.3.0](measurements/first-gains-of-0.3.0.md). **Superseded** by [final-figures-of-0.3.0](measurements/final-figures-of-0.3.0.md)
+- [The runs behind the published figures](measurements/performance-runs.md). **Superseded** by [final-figures-of-0.3.0](measurements/final-figures-of-0.3.0.md)
 
 ## Bugs and reviews
 
