@@ -102,3 +102,61 @@ Writes at depth 1 are 14% slower, and aged sequential writes 6%. One run cannot 
 | 4 KiB random reads | 203,971; 38.7 | 192,100; 42.2 |
 | Depth 1, writes | 2,513; 1,013 | 2,409; 1,098 |
 | 4 KiB random writes | 134,877; 56.2 | 115,780; 66.3 |
+
+## The baseline, on VM C
+
+[The baseline](baseline.md) alternated with 0.3.0 in `bench.rebuild --profile small --no-tls`. Its client rows did not fit in the time.
+
+| Version | Wait, s | First failure: projected, s | Worst second's p99 | Median | Second failure: projected, s | Worst second's p99 |
+|---|---|---|---|---|---|---|
+| Baseline | 0 | 738 | 6.7; 9.0 | 1.6; 3.8 | 679 | 6.3; 7.9 |
+| 0.3.0 | 12 | 521 | 20.0; 51.2 | 1.3; 4.4 | 372 | 5.0; 10.5 |
+| Baseline | 101 | 806 | 6.3; 10.0 | 1.4; 3.6 | 710 | 5.9; 7.3 |
+| 0.3.0 | 84 | 1,015 | 27.1; 61.4 | 1.6; 4.4 | 609 | 13.6; 24.6 |
+| Baseline | 0 | 718 | 6.4; 8.4 | 1.8; 3.9 | 730 | 5.6; 6.9 |
+| 0.3.0 | 0 | 491 | 18.9; 51.2 | 1.4; 4.9 | 407 | 5.4; 11.8 |
+
+The manual marks the second pair, for its waits. **The first failure's write p99 is 6 times the baseline's in every run.** That failure hits a journal lane, and is the cluster's first; the two were not separated.
+The write p99 before the fault is also higher: 5.2 to 7.1 ms, against 2.6 in the baseline's first run.
+
+## Single runs of 0.3.0, on VM C
+
+The first four ran at the same time, on 12, 8, 6 and 6 cores of their own. The series had a wait of 12 s up to the cloud load, and of 101 s after it.
+
+| Benchmark | Result |
+|---|---|
+| `aging --read-runs 0`, three intervals: 1 + GC's bytes per client byte; all chunk bytes per client byte | 1.99, 2.14, 2.03; 1.79, 1.92, 1.82 |
+| `slow_machine`: healthy; with a stopped machine | 39.1; 43.1 s |
+| `rebuild --profile small --fault pause --failures 1 --iops 500`: detection | 31.557 s |
+| `boot_storm`: the same blocks; different ones | 0.51, 0.61, 0.54; 3.71, 3.59, 3.63 s |
+| `control_plane`, 200 machines: busiest thread; change of leader; power loss | 0.26; 2.83 s; 10.61 s |
+| `cloud_load`, fresh: IOPS; cores; mean; p99 of reads, writes | 21,229; 25.4; 33 ms; 303, 311 ms |
+| The same while a machine dies | 21,112; 26.3; 217 ms; 541, 1,475 ms |
+| `busy_neighbor`: the busy volume; the others' p99, maximum | 73,060 IOPS; 7.17, 12.1 ms |
+| `takeover`, killed: first read; first write | 2.37, 2.26, 2.13; 2.50, 2.42, 2.32 s |
+| Paused | 3.12, 2.33, 3.10; 3.17, 2.48, 3.15 s |
+| `command_latency`: the lowest, middle and highest median; the maximum | 42, 50, 67 (`volume list`); 79 ms |
+| `second_site`: 4,096 MiB; 82 MiB of changes | 21.50; 2.19 s |
+| `peer_table --disk-mib 1024 --seconds 2 --aging-seconds 15`, 0.6 passes, IOPS: 1 MiB writes, reads; aged | 2,083, 3,408; 1,032, 2,247 |
+| Its 4 KiB writes, reads; at depth 1 | 64,429, 110,746; 1,673, 2,505 |
+
+The cloud load is worse than the 21.8 cores and 125 ms of [an earlier run](cloud-load-amplification.md#the-corrected-benchmark) of 3 s. This one lasted 10 s. f58c9f2 did not run beside it.
+
+## Beside Vitastor
+
+Three alternating rounds on 14 cores of another EPYC VM, whose other 18 ran tests. Each row took 5 s with fio, and Strew's aging reached 0.69, 0.65 and 0.72 passes.
+
+| IOPS | Strew | Vitastor 3.2.3 | Per core: Strew | Vitastor |
+|---|---|---|---|---|
+| 1 MiB sequential reads, fresh | 2,551; 2,692; 2,883 | 2,691; 2,341; 2,429 | 218; 236; 233 | 278; 266; 270 |
+| The same, aged | 1,416; 1,294; 1,450 |  | 124; 117; 120 |  |
+| 1 MiB sequential writes, fresh | 1,421; 1,536; 1,613 | 1,392; 1,265; 1,192 | 123; 132; 134 | 160; 155; 147 |
+| The same, aged | 789; 817; 912 |  | 66; 71; 71 |  |
+| 4 KiB random reads | 98,345; 87,995; 93,071 | 64,172; 71,431; 79,335 | 9,814; 8,960; 9,223 | 5,959; 6,404; 6,789 |
+| 4 KiB random writes | 48,190; 42,842; 54,999 | 5,707; 5,153; 5,466 | 4,674; 4,434; 5,032 | 477; 458; 483 |
+| Depth 1, reads | 1,977; 1,745; 2,184 | 1,483; 1,477; 1,547 | 796; 666; 927 | 1,683; 1,639; 1,599 |
+| Depth 1, writes | 1,513; 1,288; 1,696 | 364; 389; 473 | 431; 362; 531 | 170; 181; 194 |
+
+## Not run
+
+The overloaded host used up the time of `spread`, the 60 s without repair, the even fill, the node on `O_DIRECT` files, `quarter-rate` with the cloud load, the cloud load in GC's steady state, and the restart and reload of a gateway.
