@@ -1,7 +1,7 @@
 # The release check of 0.3.0
 
 This check is **model-written**: a language model that wrote none of the product listed the promises, extended the checks and ran them. No person has reviewed it.
-All runs were on one VM of 32 cores, which other work kept at a load average of 50 to 130.
+All runs were on one VM of 32 cores, which other work kept at a load average of 50 to 240.
 
 ## What the checks lacked
 
@@ -79,6 +79,34 @@ That state was built by restarting one node 2.5 s before the others, deleting a 
 | Each deletion is applied again a minute later | 17 | 68 s |
 
 The test's limit is unchanged. This may also be the 12 MB that [an earlier review](../bugs/review-of-reload-groups-and-tenants.md) saw once.
+
+## The second round
+
+It ran on 2e642147 with the two changes of the bulk threads' priority and bursts. Against the release, that build still had the cap on GC's pace, and lacked the request class for the map's pages.
+
+| Run | Result |
+|---|---|
+| `make test-long` without the soak and the random faults, 6 jobs, with a 0.1.0 binary | 95 passed, 7 failed as expected, and 1 expected failure that depends on timing passed. 26 minutes; the longest tests took 632, 430, 283, 264 and 234 s. |
+| Random faults, seeds 5300 to 5305, 20 cycles each | 6 passed in 17 minutes. |
+| Acceptance, seed 4020, 750 s, on 6 cores | Passed with full coverage: 371,000 reads and writes, 380 snapshots, 213 faults. The busiest disk wrote 1.27 and 1.34 shares, and the p99 in the rebuilds was 0.19 to 0.43 s. |
+| Independent, seed 4011: Clay, 12 machines | 1,140,000 requests in 32 scenarios, no violation |
+| Independent, seed 4010: Reed-Solomon, 13 machines | **Failed:** 4 of 1,162,000 requests, in 31 scenarios, ended by one closed connection. No data was wrong or lost. |
+
+### A trim closed a connection on a full cluster
+
+In `fill_cluster`, a forwarded write of 5.6 MiB had waited for 30.15 s, although the timeout is 20 s. Its connection closed 10 ms after an overlapping zero write had succeeded through the owner.
+
+A forwarded write waits behind earlier overlapping ones, and each other forwarded request that succeeds meanwhile postpones its deadline. At an age of 30 s, a trim
+cancels it (`OwnedVolume::cancel_writes_without_space`), which ends its session. The manual allows that only for a volume that waits without limit. The code is the same in 0.2.0.
+
+| Attempt to build that state, with a timeout of 5 s and forwarded trims elsewhere | Result |
+|---|---|
+| 3 overlapping writes | All had ended before the trim. |
+| 12 | The same, but the last ENOSPC came after 33 s. |
+| 32 | The connection closed in 5 of 5 runs. |
+
+It was found minutes before the release's last change, so it stays a [known issue](../../docs/known-issues.md), with `test_trim_closes_the_connection_of_a_forwarded_write.py`.
+The check is unchanged, so `fill_cluster` can fail again. A fix would answer the cancelled write with ENOSPC, or postpone no deadline on a full cluster.
 
 ## The manual of 0.2.0
 
