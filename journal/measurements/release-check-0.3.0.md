@@ -108,6 +108,27 @@ cancels it (`OwnedVolume::cancel_writes_without_space`), which ends its session.
 It was found minutes before the release's last change, so it stays a [known issue](../../docs/known-issues.md), with `test_trim_closes_the_connection_of_a_forwarded_write.py`.
 The check is unchanged, so `fill_cluster` can fail again. A fix would answer the cancelled write with ENOSPC, or postpone no deadline on a full cluster.
 
+## The final code
+
+These runs used fad23a57, whose `src/` is that of the release. The full test suite passed on it, and the three released cluster images open whole.
+Only 8 cores were free: 5 for four independent runs, which shared all scenarios among them, and 3 for the acceptance check. That is less than the 4 cores each that the manual asks for.
+
+| Run | Result |
+|---|---|
+| Independent, seed 4032 | **Failed** on two ENOSPC, after 2.3 s and 3.9 s. No data was wrong or lost. |
+| Independent, seed 4033 | **Failed** twice in 79,000 requests: one ENOSPC, and one write of 10.1 s against a limit of 10 s. No data was wrong or lost. |
+| Acceptance, seed 4040, with 120 s of random faults | **Failed** on a p99 of 1.03 s in one rebuild, in which the recorder was delayed for 1.1 s. All other rules and the coverage passed, for 183,000 reads and writes and 136 snapshots. |
+| The soak, one hour | **Failed** on [two series of memory](soak.md#the-full-hour-of-030). |
+| New simulator seeds | 473 of 474 passed, and 119 of 119 beyond the fault bound. **Seed 700258 [failed](../bugs/status-omitted-a-batch-without-replies.md).** 181 more had passed at 23ec33c0. The plan was 10,000, but a seed took 9 to 25 CPU seconds. |
+
+The ENOSPC came after 5.6 s, just after its volume had moved, with all machines up. Its log line is "other connections have repeatedly overtaken the write". By the code, each retry of a TCP write may need a
+probe, which sends the next reply's first bytes early. A reply's magic number has only 4, and the gateway then fails the write to get new ones. 0.2.0 has the same code. The state was not built again, and it has no test.
+
+The slow write, of 5.6 MiB, came about 35 s after two machines had been erased. Its cause was not traced; the overloaded cores are the suspect. No failed run was repeated.
+
+`make model`, `make demo`, the README's commands, the package and the comparison below ran only at b0c0ed43; the models have not changed since. The demo and the commands ran in a fresh clone, but on a machine that had the packages.
+The package was unpacked, not installed, and ran `strew-benchmark --profile small` after that clone had been deleted.
+
 ## The manual of 0.2.0
 
 A script ran 132 steps with f58c9f2 and with the new binary, on clusters with the defaults of that manual's settings written out. The steps were the manual's commands, its API routes, its three backup blocks and its restart loop.

@@ -109,3 +109,16 @@ Resident MB of the larger controller after each of the first cycles:
 | b0c0ed43 | 28 | 44 | 41 | 49 | 63 | 73 |
 | The caches are emptied every 20 s, as in a node | 24 | 30 | 41 | 49 | 53 | |
 | No cache, which was chosen | 18 | 23 | 25 | 26 | 29 | 35 |
+
+## The full hour of 0.3.0
+
+On the release's sources, the hour had 63 cycles and 3.6 million requests, beside the full test suite. Every read was right, and the space of the deleted volumes was freed. **The run failed** on two series:
+
+| Medians of each quarter, MB | 1 | 2 | 3 | 4 | Limit |
+|---|---|---|---|---|---|
+| Allocated by the gateway | 22.4 | 26.7 | 29.8 | 31.6 | 30.5 |
+| Resident, the larger controller, at 10 to 11 MB allocated | 31.3 | 34.4 | 36.9 | 42.3 | 39.9 |
+| Allocated by node0, which passes | 2.8 | 3.3 | 4.0 | 4.3 | 4.7 |
+
+The gateway's growth slows, but has not ended. The allocator's block cache can explain at most 4 MiB of it. No census of the heap was taken.
+A run with both cache fixes that was stopped after 47 cycles had the same course: 20.3, 25.0, 28.3 and 29.5 MB. So no full hour has passed yet.
