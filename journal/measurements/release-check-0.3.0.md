@@ -115,16 +115,19 @@ Only 8 cores were free: 5 for four independent runs, which shared all scenarios 
 
 | Run | Result |
 |---|---|
-| Independent, seed 4032 | **Failed** on two ENOSPC, after 2.3 s and 3.9 s. No data was wrong or lost. |
+| Independent, seed 4030 | **Failed** in 430,000 requests: 7 writes of 3.4 to 6 MiB took 10 to 19 s, and 3 NVMe writes got a path error or lost their path, all while 2 machines were paused. No data was wrong or lost. |
+| Independent, seed 4031 | 305,000 requests, no violation |
+| Independent, seed 4032 | **Failed** in 239,000 requests: two ENOSPC, after 2.3 s and 3.9 s. No data was wrong or lost. |
 | Independent, seed 4033 | **Failed** twice in 79,000 requests: one ENOSPC, and one write of 10.1 s against a limit of 10 s. No data was wrong or lost. |
 | Acceptance, seed 4040, with 120 s of random faults | **Failed** on a p99 of 1.03 s in one rebuild, in which the recorder was delayed for 1.1 s. All other rules and the coverage passed, for 183,000 reads and writes and 136 snapshots. |
 | The soak, one hour | **Failed** on [two series of memory](soak.md#the-full-hour-of-030). |
 | New simulator seeds | 473 of 474 passed, and 119 of 119 beyond the fault bound. **Seed 700258 [failed](../bugs/status-omitted-a-batch-without-replies.md).** 181 more had passed at 23ec33c0. The plan was 10,000, but a seed took 9 to 25 CPU seconds. |
 
-The ENOSPC came after 5.6 s, just after its volume had moved, with all machines up. Its log line is "other connections have repeatedly overtaken the write". By the code, each retry of a TCP write may need a
+The ENOSPC of seed 4033 came after 5.6 s, just after its volume had moved, with all machines up. All three have the log line "other connections have repeatedly overtaken the write". By the code, each retry of a TCP write may need a
 probe, which sends the next reply's first bytes early. A reply's magic number has only 4, and the gateway then fails the write to get new ones. 0.2.0 has the same code. The state was not built again, and it has no test.
 
-The slow write, of 5.6 MiB, came about 35 s after two machines had been erased. Its cause was not traced; the overloaded cores are the suspect. No failed run was repeated.
+The slow write of seed 4033, of 5.6 MiB, came about 35 s after two machines had been erased. Neither it nor the failures of seed 4030 were traced. The overloaded cores are one suspect. All 8 slow writes were large,
+so the lower priority of a gateway's bulk threads is another, although the second round had it and saw none. No failed run was repeated, so **the final code has no passing run of all scenarios**.
 
 `make model`, `make demo`, the README's commands, the package and the comparison below ran only at b0c0ed43; the models have not changed since. The demo and the commands ran in a fresh clone, but on a machine that had the packages.
 The package was unpacked, not installed, and ran `strew-benchmark --profile small` after that clone had been deleted.
