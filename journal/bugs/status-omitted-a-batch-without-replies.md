@@ -14,3 +14,5 @@ the count for every batch. The error lasts until the replies arrive, or until th
 **Fix.** Open. A stalled batch has to count as 10 slices, less those on disks that are down.
 
 **Test.** `StatusTest.BatchWithTenSlicesCountsWhileItsRepliesAreLost`, which is expected to fail.
+A prototype counted a batch so after 1 s with fewer than 10 replies, and listed the count in `unknown_fields`. It passed this seed and the 41 simulation tests of status, redundancy and maintenance.
+It was not merged, because it changes the traces of other seeds, and had neither a review nor a run of the full suite.
