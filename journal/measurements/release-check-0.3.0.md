@@ -127,7 +127,8 @@ The ENOSPC of seed 4033 came after 5.6 s, just after its volume had moved, with 
 probe, which sends the next reply's first bytes early. A reply's magic number has only 4, and the gateway then fails the write to get new ones. 0.2.0 has the same code. The state was not built again, and it has no test.
 
 The slow write of seed 4033, of 5.6 MiB, came about 35 s after two machines had been erased. Neither it nor the failures of seed 4030 were traced. The overloaded cores are one suspect. All 8 slow writes were large,
-so the lower priority of a gateway's bulk threads is another, although the second round had it and saw none. No failed run was repeated, so **the final code has no passing run of all scenarios**.
+so the lower priority of a gateway's bulk threads is another, although the second round had it and saw none. **The final code has no passing run of all scenarios.**
+To see whether the overload matters, `tests.system.independent.driver --seed 4030 --duration 300` then ran alone on 32 cores, and found no violation in 361,000 requests. Its options differ from those of the failed run, so it does not clear that failure.
 
 `make model`, `make demo`, the README's commands, the package and the comparison below ran only at b0c0ed43; the models have not changed since. The demo and the commands ran in a fresh clone, but on a machine that had the packages.
 The package was unpacked, not installed, and ran `strew-benchmark --profile small` after that clone had been deleted.
