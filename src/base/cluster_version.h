@@ -20,9 +20,11 @@ using ClusterVersion = uint32_t;
 // A release names the version that it adds here. When kMinClusterVersion reaches it, the name is deleted with its
 // gates. This one stays, because records without a version have it.
 inline constexpr ClusterVersion kFirstClusterVersion = 1;
+// The messages and records of 0.3.1, which docs/formats/versions.md lists.
+inline constexpr ClusterVersion kSecondClusterVersion = 2;
 
 inline constexpr ClusterVersion kMinClusterVersion = kFirstClusterVersion;
-inline constexpr ClusterVersion kMaxClusterVersion = kFirstClusterVersion;
+inline constexpr ClusterVersion kMaxClusterVersion = kSecondClusterVersion;
 static_assert(kMaxClusterVersion - kMinClusterVersion <= 1, "the code of a version stays for one release");
 
 struct ClusterVersionInterval {
