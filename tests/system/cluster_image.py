@@ -1,7 +1,8 @@
 """Saves a small crashed cluster as an archive, and restores one.
 
-An image holds the disks, a snapshot of etcd, the config, the key, the gateways' state directories (from f58c9f2 on),
-and `expected.json`, which describes the content.
+An image holds the disks, a snapshot of etcd, the config, the key, the state directories (from f58c9f2 on),
+and `expected.json`, which describes the content. From c5f1590 on, `records.json` describes a tenant, its token, an
+attachment and a trash entry.
 A release that changes a format adds one:
 
     PYTHONPATH=. /usr/bin/python3 tests/system/cluster_image.py tests/system/images/VERSION.tar.xz
@@ -30,11 +31,12 @@ IMAGE_DIRECTORY = Path(__file__).parent / "images"
 ETCD_MEMBER_COUNT = 3
 ETCD_PEER_PORT_OFFSET = 9
 RECORDED_BASE_PORT = 27100  # In the image of 0.1.0.
-SAVED_BASE_PORT = 19000  # In later images. No test cluster has it.
+SAVED_BASE_PORT = 9000  # No test cluster has it, or the 19000 of the images before c5f1590.
 # They hold the same data. The parent has a snapshot, of which UNDECIDED_CLONE is a clone. In the image of df37df9 that
 # snapshot has undecided blocks too. Later releases refuse to take such a snapshot.
 UNDECIDED_VOLUMES = ["undecided-attached", "undecided-detached", "undecided-parent"]
 UNDECIDED_CLONE = "undecided-clone"
+HOST_NQN = "nqn.2026-01.test.strew:image"
 
 
 def run_etcdctl(*arguments):
@@ -53,10 +55,10 @@ def write_blocks(handle, offset, size_bytes, version):
 
 def write_scattered(handle, version):
     """Goes through the journal, except for the last write, which makes a short chunk."""
-    for index in range(100):
+    for index in range(40):
         write_blocks(handle, (index * 37 + version) % 2048 * BLOCK_BYTES, BLOCK_BYTES, version)
     handle.trim(64 * KIB, version * MIB)
-    write_blocks(handle, 9 * MIB, MIB, version)
+    write_blocks(handle, 9 * MIB, 512 * KIB, version)
 
 
 def describe_content(cluster, excluded_volumes=()):
@@ -91,7 +93,8 @@ def populate_cluster(cluster):
             cluster.run_command("local", "up", cluster.directory, f"--set=gateway.code={name}")
         cluster.create_volume(name, 16 * MIB)
         with open_volume(cluster, name, gateway) as handle:
-            write_blocks(handle, 0, 8 * MIB, 1)
+            # Encrypted data does not compress, so only the default code gets a full chunk.
+            write_blocks(handle, 0, 4 * MIB if name == "clay" else 512 * KIB, 1)
             write_scattered(handle, 2)
             cluster.run_command("snapshot", "create", name, "first")
             write_scattered(handle, 3)
@@ -104,15 +107,34 @@ def populate_cluster(cluster):
     cluster.wait_for_health("ok")
 
 
+def store_access_records(cluster):
+    """Leaves a tenant with a token and an NVMe attachment, and a trash entry with a snapshot."""
+    cluster.run_command("tenant", "create", "acme", "--size", "1G")
+    cluster.run_command("volume", "create", "attached", "--size", MIB, "--tenant", "acme")
+    attachment = cluster.query_object("volume", "attach", "attached", "--host", HOST_NQN)
+    token = cluster.run_command("token", "create", "portal", "--role", "volumes", "--tenant", "acme").strip()
+    cluster.create_volume("deleted", MIB)
+    with open_volume(cluster, "deleted") as handle:
+        write_blocks(handle, 0, 128 * KIB, 1)
+        cluster.run_command("snapshot", "create", "deleted", "first")
+        write_blocks(handle, 0, 64 * KIB, 2)
+    records = {"token": token, "attachment": attachment, "deleted_sha256": hash_volume(cluster, "deleted"),
+               "deleted_snapshot_sha256": hash_snapshot(cluster, "deleted", "first")}
+    cluster.run_command("volume", "delete", "deleted")
+    (cluster.directory / "records.json").write_text(json.dumps(records, indent=2) + "\n")
+
+
 def store_undecided_roots(cluster):
     """Leaves 3 nodes down, with 3 of the 10 slices of acknowledged writes. Returns the content of their volumes."""
     def count_undecided_volumes():
         return sum(loss["undecided_bytes"] > 0 for loss in cluster.api.get("/v1/losses"))
 
-    content = bytearray(make_blocks(0, MIB, 1))
+    content = bytearray(make_blocks(0, 512 * KIB, 1).ljust(MIB - BLOCK_BYTES, b"\0")
+                        + make_blocks(MIB - BLOCK_BYTES, BLOCK_BYTES, 1))
     handles = [connect_nbd(cluster.create_volume(name, MIB, "gateway0")) for name in UNDECIDED_VOLUMES]
     for handle in handles:
-        handle.pwrite(content, 0)
+        write_blocks(handle, 0, 512 * KIB, 1)
+        write_blocks(handle, MIB - BLOCK_BYTES, BLOCK_BYTES, 1)
     cluster.run_command("snapshot", "create", "undecided-parent", "first")
     cluster.run_command("volume", "clone", "undecided-parent", "first", UNDECIDED_CLONE)
     snapshot_digest = hashlib.sha256(content).hexdigest()
@@ -156,6 +178,7 @@ def crash_during_rebuild(cluster):
 
 def save_image(cluster, image_path):
     populate_cluster(cluster)
+    store_access_records(cluster)
     content = store_undecided_roots(cluster)
     handles = {name: connect_nbd(cluster.get_uri(name, gateway))
                for name, gateway in (("clone", "gateway0"), ("clay", "gateway1"), ("undecided-attached", "gateway1"))}
@@ -171,11 +194,11 @@ def save_image(cluster, image_path):
     endpoint = cluster.cluster_settings["etcd_endpoints"][0]
     run_etcdctl("--endpoints", endpoint, "snapshot", "save", cluster.directory / "etcd.db")
     disk_paths = sorted(path.relative_to(cluster.directory) for path in cluster.directory.glob("node*/disk*"))
-    state_paths = [path.relative_to(cluster.directory) for path in sorted(cluster.directory.glob("gateway*/**/*"))
-                   if path.is_file()]
-    run_tool("tar", "--create", "--sparse", "--xz", "--file", image_path, "--directory", cluster.directory,
-             "--owner=0", "--group=0", "expected.json", "strew.toml", "cluster.key", "etcd.db", *disk_paths,
-             *state_paths)
+    state_paths = [path.relative_to(cluster.directory) for role in ("gateway", "controller")
+                   for path in sorted(cluster.directory.glob(f"{role}*/**/*")) if path.is_file()]
+    run_tool("tar", "--create", "--sparse", "--use-compress-program=xz -9", "--file", image_path,
+             "--directory", cluster.directory, "--owner=0", "--group=0", "expected.json", "records.json", "strew.toml",
+             "cluster.key", "etcd.db", *disk_paths, *state_paths)
 
 
 @contextlib.contextmanager

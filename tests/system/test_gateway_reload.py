@@ -167,7 +167,7 @@ def test_installed_program_starts_unless_it_could_not_serve(cluster):
     handle.pwrite(make_data("upgraded"), 0)
     assert Path(f"/proc/{pid}/exe").samefile(path)
     wait_until(lambda: [group["max_cluster_version"] for group in cluster.api.get("/v1/upgrade")["processes"]
-                        if group["role"] == "gateway"] == [2], "the gateway reports the new release")
+                        if group["role"] == "gateway"] == [3], "the gateway reports the new release")
 
 
 @pytest.mark.slow

@@ -9,14 +9,14 @@ import pytest
 
 from bench.local_cluster import wait_until
 from bench.process_metrics import read_event_counts
-from cluster_image import (describe_content, read_expected_content, reserve_restored_ports, restore_image,
+from cluster_image import (HOST_NQN, describe_content, read_expected_content, reserve_restored_ports, restore_image,
                            run_restored_image, write_scattered)
 from inspection import find_log_events, wait_for_disk_state
 from support import assert_fully_redundant
-from volume_content import hash_volume, open_volume
+from volume_content import hash_snapshot, hash_volume, open_volume
 
 IMAGE_DIRECTORY = Path(__file__).parent / "images"
-VERSIONS = ["0.1.0", "df37df9", "f58c9f2"]
+VERSIONS = ["0.1.0", "df37df9", "f58c9f2", "c5f1590"]
 
 
 @pytest.mark.parametrize("version", VERSIONS)
@@ -39,6 +39,8 @@ def test_image_of_a_release_opens_whole_takes_writes_and_is_rebuilt(strew_binary
         with open_volume(cluster, "clay") as handle:
             write_scattered(handle, 5)
         expected_content["clay"]["sha256"] = hash_volume(cluster, "clay")
+        wait_until(lambda: cluster.api.get("/v1/upgrade")["can_finalize"], "all processes have registered")
+        cluster.run_command("upgrade", "finalize")
         cluster.stop()
         cluster.start()
         assert describe_content(cluster) == expected_content
@@ -68,6 +70,20 @@ def test_image_of_a_release_opens_whole_after_3_nodes_start_late(strew_binary, d
         expected_content = read_expected_content(cluster)
         assert describe_content(cluster) == expected_content
         assert_fully_redundant(cluster)
+
+
+def test_image_keeps_its_token_attachment_and_trash(strew_binary, data_directory, monkeypatch):
+    with run_restored_image("c5f1590", strew_binary, data_directory / "cluster") as cluster:
+        cluster.start()
+        records = json.loads((cluster.directory / "records.json").read_text())
+        cluster.run_command("trash", "restore", "deleted")
+        assert hash_volume(cluster, "deleted") == records["deleted_sha256"]
+        assert hash_snapshot(cluster, "deleted", "first") == records["deleted_snapshot_sha256"]
+        attachment = cluster.query_object("volume", "attach", "attached", "--host", HOST_NQN)
+        for field in ("subsystem_nqn", "uuid", "dhchap_secret", "dhchap_controller_secret"):
+            assert attachment[field] == records["attachment"][field]
+        monkeypatch.setenv("STREW_TOKEN", records["token"])
+        assert [volume["name"] for volume in cluster.query_list("volume", "list")] == ["attached"]
 
 
 def test_chunks_of_format_1_are_rewritten_in_the_background(strew_binary, data_directory):

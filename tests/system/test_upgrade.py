@@ -1,4 +1,4 @@
-"""Rolling upgrades. strew_next_release is this program with one more cluster version."""
+"""Rolling upgrades from the previous release, and to strew_next_release, which has one more cluster version."""
 
 import dataclasses
 import re
@@ -11,14 +11,18 @@ import time
 import pytest
 
 from bench.load_generator import MIXED_LOAD
-from bench.local_cluster import BLOCK_BYTES, MIB, ClusterShape, run_local_cluster, wait_until
+from bench.local_cluster import (BINARY_DIRECTORY, BLOCK_BYTES, MIB, REPOSITORY_ROOT, ClusterShape, run_local_cluster,
+                                 wait_until)
 from history import HistoryRecorder, find_violations
 from inspection import find_disk, wait_for_disk_state, wait_for_problem
 from manual import read_shell_block, run_shell_block
 from reload_steps import get_installed_path, install_binary, reload_gateway, restart_from_installed_binary
-from support import assert_fully_redundant, assert_refused, connect_nbd, create_filled_load
+from support import assert_fully_redundant, assert_refused, connect_nbd, create_filled_load, run_tool
 from volume_content import open_volume
 
+CLUSTER_VERSION = 2
+NEXT_VERSION = CLUSTER_VERSION + 1
+PREVIOUS_RELEASE = "c5f1590"
 CONTENDED_BLOCK_COUNT = 256
 RELOAD_COMMAND = """
 [ "${*:2}" = "systemctl reload strew-gateway" ] &&
@@ -61,14 +65,29 @@ def test_cluster_of_one_build_has_nothing_to_finalize(cluster):
     wait_until(lambda: len(get_max_versions(cluster)) == 12 + 1 + 3, "all processes answer")
     for command in ("status", "finalize"):
         upgrade = cluster.query_object("upgrade", command)
-        assert (upgrade["active_version"], upgrade["can_finalize"], upgrade["blockers"]) == (1, False, [])
-    assert re.search(rf"^node +{re.escape(version)} +1 +1 +12$", cluster.run_command("upgrade", "status"), re.MULTILINE)
+        assert (upgrade["active_version"], upgrade["can_finalize"], upgrade["blockers"]) == (CLUSTER_VERSION, False, [])
+    assert re.search(rf"^node +{re.escape(version)} +1 +2 +12$", cluster.run_command("upgrade", "status"), re.MULTILINE)
 
 
 @pytest.mark.slow
 def test_upgrade_rollback_and_finalization_cause_no_client_error(start_cluster):
     old = start_cluster(machine_count=13, gateway_count=2)
-    new = get_next_release(old)
+    check_rolling_upgrade(old, get_next_release(old), CLUSTER_VERSION)
+
+
+@pytest.mark.long
+@pytest.mark.timeout(3600)
+def test_upgrade_from_the_previous_release_causes_no_client_error(strew_binary, data_directory):
+    release_directory = BINARY_DIRECTORY.parent / PREVIOUS_RELEASE
+    run_tool(REPOSITORY_ROOT / "scripts/build_release.sh", PREVIOUS_RELEASE, release_directory)
+    shape = ClusterShape(machine_count=13, gateway_count=2)
+    with run_local_cluster(release_directory / "strew", data_directory / "cluster", shape) as old:
+        check_rolling_upgrade(old, dataclasses.replace(old, binary=strew_binary), CLUSTER_VERSION - 1)
+
+
+def check_rolling_upgrade(old, new, old_version):
+    """Upgrades half of the processes, crashes and rebuilds, rolls back, upgrades all and finalizes, under load."""
+    new_version = old_version + 1
     for name in old.get_pids("gateway"):
         restart_from_installed_binary(old, name)
     old.wait_for_health("ok")
@@ -80,8 +99,8 @@ def test_upgrade_rollback_and_finalization_cause_no_client_error(start_cluster):
     recorder = HistoryRecorder(uris, CONTENDED_BLOCK_COUNT, 1)
     with recorder:
         with load.start("--rate", 200, *MIXED_LOAD) as run:  # An error or a closed connection fails it.
-            upgrade_in_turn(new, first_half, 2)
-            wait_for_problem(old, "the upgrade to cluster version 2 is not finalized")
+            upgrade_in_turn(new, first_half, new_version)
+            wait_for_problem(old, f"the upgrade to cluster version {new_version} is not finalized")
             assert_refused(new, "gateway gateway1, node node10", "upgrade", "finalize")
             run.stop()
 
@@ -107,15 +126,16 @@ def test_upgrade_rollback_and_finalization_cause_no_client_error(start_cluster):
             old.wait_for_health("ok")
             old.inject_fault(disk_id, "resume")
 
-            upgrade_in_turn(old, reversed(first_half), 1)
-            wait_until(lambda: old.query_object("upgrade", "status")["target_version"] == 1, "all are rolled back")
-            upgrade_in_turn(new, names, 2)
+            upgrade_in_turn(old, reversed(first_half), old_version)
+            wait_until(lambda: old.query_object("upgrade", "status")["target_version"] == old_version,
+                       "all are rolled back")
+            upgrade_in_turn(new, names, new_version)
             for name in old.get_pids("gateway"):
                 install_binary(get_installed_path(new, name), new.binary)
             run_manual_commands(new, "Reloading a gateway", {"ssh": RELOAD_COMMAND})
             wait_until(lambda: new.query_object("upgrade", "status")["can_finalize"], "all are upgraded")
             run_manual_commands(new, "Finalizing")
-            assert new.query_object("upgrade", "status")["active_version"] == 2
+            assert new.query_object("upgrade", "status")["active_version"] == new_version
             run.wait_for_increase("write_count")
             run.stop()
     for uri in uris:
@@ -139,14 +159,14 @@ def test_old_build_is_refused_and_named_after_the_finalization(cluster):
         with (cluster.directory / "node0" / "disk0").open("rb") as disk:
             return struct.unpack_from("<Q", disk.read(BLOCK_BYTES), 208)[0]  # docs/formats/disk.md
 
-    wait_until(lambda: read_disk_version() == 2, "the disk has the version")
+    wait_until(lambda: read_disk_version() == NEXT_VERSION, "the disk has the version")
     cluster.restart_processes(["node0", "gateway0"])
     for process in ("node node0", "gateway gateway0"):
-        wait_for_problem(new, f"{process} supports cluster version 1, but version 2 is active: upgrade it")
-    wait_until(lambda: "the disk has cluster version 2" in cluster.get_log_path("node0").read_text(), "it is refused")
+        wait_for_problem(new, f"{process} supports cluster versions 1 to 2, but version 3 is active: upgrade it")
+    wait_until(lambda: "the disk has cluster version 3" in cluster.get_log_path("node0").read_text(), "it is refused")
     cluster.kill_processes(["controller0"])
     cluster.try_command("local", "start", cluster.directory, "controller0")
-    wait_until(lambda: "this controller supports cluster version 1" in cluster.get_log_path("controller0").read_text()
+    wait_until(lambda: "controller supports cluster versions 1 to 2" in cluster.get_log_path("controller0").read_text()
                and "controller0" not in cluster.get_pids(), "the controller has stopped")
 
     cluster.kill_processes(["node0", "gateway0"])
@@ -158,7 +178,7 @@ def test_old_build_is_refused_and_named_after_the_finalization(cluster):
 def test_new_cluster_starts_at_the_highest_version(strew_binary, data_directory):
     binary = strew_binary.with_name("strew_next_release")
     with run_local_cluster(binary, data_directory / "cluster", ClusterShape()) as cluster:
-        assert cluster.query_object("upgrade", "status")["active_version"] == 2
+        assert cluster.query_object("upgrade", "status")["active_version"] == NEXT_VERSION
 
 
 def test_status_names_a_node_of_an_earlier_release(cluster):
