@@ -10,10 +10,10 @@
 #include <csignal>
 #include <cstdio>
 #include <ctime>
-#include <fstream>
 
 #include "base/scope_exit.h"
 #include "cli/files.h"
+#include "cli/transfer/image_source.h"
 #include "cli/transfer/remote_volume.h"
 #include "cli/transfer/transfer_commands.h"
 #include "protocol/volume_name.h"
@@ -63,29 +63,14 @@ std::string get_absolute_path(const std::string& path) {
   return std::filesystem::absolute(path, ignored_error);
 }
 
-// qemu-img reports a compressed file as raw.
-Result<> check_uncompressed(const std::string& path) {
-  using namespace std::string_view_literals;
-  constexpr std::array kMagicNumbers{std::pair("gzip", "\x1f\x8b\x08"sv), std::pair("xz", "\xfd\x37zXZ\0"sv),
-                                     std::pair("zstd", "\x28\xb5\x2f\xfd"sv), std::pair("bzip2", "BZh"sv),
-                                     std::pair("zip", "PK\3\4"sv)};
-  std::string prefix(8, '\0');
-  std::ifstream(path, std::ios::binary).read(prefix.data(), std::ssize(prefix));
-  for (const auto& [compressor, magic_number] : kMagicNumbers) {
-    if (!prefix.starts_with(magic_number)) continue;
-    return make_error(ErrorCode::kInvalidArgument, "{} is compressed with {}: decompress it, or give --format raw",
-                      path, compressor);
-  }
-  return {};
-}
-
-// QEMU reads zeros for the clusters that a truncated file lacks.
 Result<> check_qcow2_chain(const std::string& path) {
   ASSIGN_OR_RETURN(const std::string text,
                    run_program({"qemu-img", "info", "--output=json", "--backing-chain", "-f", "qcow2", path}));
   for (const Json& image : Json::parse(text, nullptr, /*allow_exceptions=*/false)) {
     if (get_text(image, "format") != "qcow2") continue;
     const std::string file_path = get_text(image, "filename");
+    const std::string data_path = get_text(get_field(get_field(image, "format-specific"), "data"), "data-file");
+    RETURN_IF_ERROR(check_qcow2_is_complete(file_path, data_path.empty() ? file_path : data_path));
     if (run_program({"qemu-img", "check", "-f", "qcow2", file_path}, kLeakedClustersExitCode)) continue;
     return make_error(ErrorCode::kCorrupt,
                       "{} is truncated or damaged: copy it again, or after a crash of QEMU run `qemu-img check -r all`",
@@ -115,7 +100,7 @@ Result<Json> inspect_image(const std::string& path, const std::string& file_form
     return make_error(ErrorCode::kInvalidArgument,
                       "{} refers to another file: give --format qcow2 to read that too, or --format raw", path);
   }
-  if (file_format.empty()) RETURN_IF_ERROR(check_uncompressed(path));
+  if (file_format.empty()) RETURN_IF_ERROR(check_detected_format(path, detected));
   if (detected == "qcow2") RETURN_IF_ERROR(check_qcow2_chain(path));
   return image;
 }
@@ -145,13 +130,15 @@ Result<> import_volume(const Config& config, const TransferOptions& options, Out
   if (RemoteVolume::find(site, options.volume_name))
     return make_error(ErrorCode::kConflict, "volume {} exists: choose a new name", options.volume_name);
   const std::string path = get_absolute_path(options.file_path);
+  ASSIGN_OR_RETURN(const ImageLock lock, ImageLock::acquire(path));
   ASSIGN_OR_RETURN(const Json image, inspect_image(path, options.file_format));
   const uint64_t size_bytes = (get_count(image, "virtual-size") + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
   ASSIGN_OR_RETURN(RemoteVolume volume,
                    RemoteVolume::create(site, fmt::format("import-{}-{}", std::time(nullptr), getpid()), size_bytes));
   const auto fill_volume = [&]() -> Result<> {
     ASSIGN_OR_RETURN(const std::string uri, volume.get_uri());
-    return copy_content({"[", "qemu-nbd", "--read-only", "-f", get_text(image, "format"), path, "]", uri});
+    RETURN_IF_ERROR(copy_content({"[", "qemu-nbd", "--read-only", "-f", get_text(image, "format"), path, "]", uri}));
+    return lock.check_unchanged();
   };
   if (Result<> filled = fill_volume(); !filled) {
     (void)volume.remove(/*is_permanent=*/true);
