@@ -234,7 +234,7 @@ class LocalCluster:
 
     def create_volume(self, name: str, size_bytes: int, gateway: str | None = None) -> str:
         """Returns the new volume's URI."""
-        self.run_command("volume", "create", name, "--size", size_bytes)
+        self.run_command("volume", "create", name, "--size", f"{size_bytes}B")
         return self.get_uri(name, gateway)
 
     def get_uri(self, volume_name: str, gateway: str | None = None) -> str:

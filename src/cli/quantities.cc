@@ -83,6 +83,12 @@ Result<uint64_t> parse_size(std::string_view text) {
 Result<uint64_t> parse_volume_size(std::string_view text) {
   constexpr uint64_t kVolumeSizeUnitBytes = 512;
   ASSIGN_OR_RETURN(const uint64_t size_bytes, parse_size(text));
+  // Such a number means MiB to rbd and lvcreate, and GiB to OpenStack.
+  if (const std::string number = strip_whitespace(text);
+      size_bytes > 0 && size_bytes < kMiB && absl::ascii_isdigit(number.back())) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "size '{0}' is invalid without a unit: give {0}G, {0}M, or {0}B for bytes", number);
+  }
   return text.contains('.') ? round_up(size_bytes, kVolumeSizeUnitBytes) : size_bytes;
 }
 
@@ -98,6 +104,13 @@ Result<uint64_t> parse_bandwidth(std::string_view text) {
 }
 
 Result<Duration> parse_duration(std::string_view text) {
+  // To systemd and in ISO 8601, M is a month unless it follows hours.
+  const std::string_view terms = text.substr(0, text.find_first_of("hH"));
+  if (const size_t index = terms.find('M');
+      index != std::string_view::npos && (index + 1 == text.size() || !absl::ascii_isalpha(text[index + 1]))) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "'{}' may mean months or minutes; give days or minutes, such as 30d or 5min", text);
+  }
   const std::optional<absl::Duration> duration = sum_duration_terms(absl::AsciiStrToLower(strip_whitespace(text)));
   if (!duration || *duration < absl::ZeroDuration() || *duration > absl::FromChrono(kMaxDuration)) {
     return make_error(ErrorCode::kInvalidArgument,

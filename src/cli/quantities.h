@@ -10,7 +10,8 @@ namespace strew {
 
 // Accepts 4096, 10G, 10g, 10Gi, 10GB, 10GiB and 1.5T. All units are binary, and the result is below 2^63.
 Result<uint64_t> parse_size(std::string_view text);
-// As parse_size, but a size with a fraction, such as 1.1T, is rounded up to whole sectors.
+// As parse_size, but a size with a fraction, such as 1.1T, is rounded up to whole sectors, and one below
+// 1 MiB needs a unit.
 Result<uint64_t> parse_volume_size(std::string_view text);
 // Accepts a size, with or without "/s", and returns bytes per second.
 Result<uint64_t> parse_bandwidth(std::string_view text);

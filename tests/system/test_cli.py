@@ -87,7 +87,7 @@ def test_commands_and_values_work_as_people_type_them(start_cluster):
     cluster = start_cluster(settings=["controller.trash_retention=1w 2d10min"])
     assert cluster.query_object("volume", "create", "vm", "--size", "0.1G")["size_bytes"] == 107374592
     assert cluster.query_object("volume", "resize", "vm", "--size", "+1M")["size_bytes"] == 107374592 + MIB
-    assert_refused(cluster, "multiple of 512", "volume", "resize", "vm", "--size", "+1000")
+    assert_refused(cluster, "multiple of 512", "volume", "resize", "vm", "--size", "+1000B")
     cluster.run_command("volume", "limit", "vm", "--iops", 100)
     assert cluster.query_object("volume", "limit", "vm", "--iops", "unlimited")["iops_limit"] is None
     cluster.run_command("snapshot", "create", "vm@first")

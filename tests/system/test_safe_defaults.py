@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from bench.local_cluster import KIB, MIB, reserve_ports, wait_until
-from support import assert_fully_redundant, connect_nbd, create_filled_load, run_in_background
+from support import assert_fully_redundant, assert_refused, connect_nbd, create_filled_load, run_in_background
 
 RPC_GREETING_BYTES = 32
 RPC_PROOF_BYTES = 32
@@ -189,3 +189,19 @@ def test_config_with_byte_order_mark_and_crlf_works(cluster):
     windows_path = cluster.directory / "windows.toml"
     windows_path.write_bytes(b"\xef\xbb\xbf" + text.replace("\n", "\r\n").encode())
     assert len(cluster.query_list("--config", windows_path, "disk", "list")) == 12
+
+
+def test_empty_value_selects_no_default(cluster, monkeypatch):
+    cluster.create_volume("vm1", MIB)
+    cluster.run_command("snapshot", "create", "vm1", "first")
+    for arguments in (["--config", "", "volume", "delete", "vm1"], ["volume", "delete", "vm1", "--config", " "],
+                      ["volume", "revoke", "vm1", ""], ["volume", "clone", "vm1", "first", ""],
+                      ["volume", "clone", "vm1@", "vm2"], ["volume", "create", "vm2", "--size", "1M", "--tenant", ""],
+                      ["volume", "list", "--tenant", ""], ["volume", "uri", "vm1", "--gateway", ""],
+                      ["snapshot", "send", "vm1", "first", "--from", ""], ["trash", "restore", "vm1", "--as", ""]):
+        assert_refused(cluster, "it is empty", *arguments)
+    assert cluster.try_command("volume", "clone", "--tenant=", "acme", "vm1", "vm2").returncode == 2
+    with monkeypatch.context() as environment:
+        environment.setenv("STREW_TOKEN", "\n")
+        assert_refused(cluster, "STREW_TOKEN is empty", "volume", "delete", "vm1")
+    assert [volume["name"] for volume in cluster.query_list("volume", "list", "--after", "")] == ["vm1"]

@@ -65,7 +65,7 @@ def test_bad_requests_are_refused_and_only_an_unused_tenant_is_deleted(cluster):
     cluster.run_command("volume", "create", "vm", "--size", "1M", "--tenant", "acme")
     assert_refused(cluster, "already exists", "tenant", "create", "acme")
     assert_refused(cluster, "is invalid", "tenant", "create", "a/b")
-    assert_refused(cluster, "size_limit_bytes 10 is invalid", "tenant", "limit", "acme", "--size", 10)
+    assert_refused(cluster, "size_limit_bytes 10 is invalid", "tenant", "limit", "acme", "--size", "10B")
     assert_refused(cluster, "give --size or --volumes", "tenant", "limit", "acme")
     assert_refused(cluster, "does not exist", "volume", "create", "other", "--size", "1M", "--tenant", "acne")
     assert_refused(cluster, "does not exist", "token", "create", "other", "--role", "read", "--tenant", "acne")
@@ -85,7 +85,7 @@ def test_token_sees_and_changes_only_its_tenant(cluster, monkeypatch):
     token = create_tenant_token(cluster, "acme")
     cluster.run_command("tenant", "create", "rival")
     for tenant in ("acme", "rival", ""):  # The newest entry of this name is not the tenant's.
-        cluster.run_command("volume", "create", "reused", "--size", "1M", "--tenant", tenant)
+        cluster.run_command("volume", "create", "reused", "--size", "1M", *(["--tenant", tenant] if tenant else []))
         cluster.run_command("volume", "delete", "reused")
     cluster.run_command("volume", "create", "foreign", "--size", "1M", "--tenant", "rival")
     with monkeypatch.context() as environment:
@@ -103,8 +103,12 @@ def test_token_sees_and_changes_only_its_tenant(cluster, monkeypatch):
         assert cluster.query_object("trash", "purge", "--all")["purged_count"] == 1
         assert_refused(cluster, '"foreign" does not exist', "snapshot", "create", "own,foreign", "both")
         for command in (["create", "new", "--size", "1M"], ["clone", "own", "new"], ["clone", "own@base", "new"]):
-            for tenant in ("rival", ""):
-                assert_refused(cluster, "cannot act for another tenant", "volume", *command, "--tenant", tenant)
+            assert_refused(cluster, "cannot act for another tenant", "volume", *command, "--tenant", "rival")
+        for path, fields in (("/v1/volumes", {"size_bytes": MIB}), ("/v1/volumes/own/clones", {}),
+                             ("/v1/snapshots/own/base/clones", {})):
+            assert "cannot act for another tenant" in call_api(
+                cluster, "POST", path, {"name": "new", "tenant": ""} | fields,
+                headers={"Authorization": f"Bearer {token}"})[1]
         assert_refused(cluster, "cannot assign volumes", "volume", "assign", "own", "--tenant", "acme")
         assert_refused(cluster, "cannot change I/O limits", "volume", "limit", "own", "--iops", 0)
     assert len(cluster.query_list("trash", "list")) == 2
@@ -126,7 +130,7 @@ def test_token_sees_and_changes_only_its_tenant(cluster, monkeypatch):
 def test_token_does_not_learn_the_secret_that_a_host_has_for_other_volumes(cluster, monkeypatch):
     token = create_tenant_token(cluster, "acme")
     for name, tenant in (("foreign", ""), ("own", "acme"), ("attached", "acme")):
-        cluster.run_command("volume", "create", name, "--size", "1M", "--tenant", tenant)
+        cluster.run_command("volume", "create", name, "--size", "1M", *(["--tenant", tenant] if tenant else []))
     foreign = attach_host(cluster, "foreign")
     attach_host(cluster, "attached")
     monkeypatch.setenv("STREW_TOKEN", token)

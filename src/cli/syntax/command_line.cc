@@ -10,6 +10,19 @@ namespace {
 
 constexpr int kUsageExitCode = 2;
 
+// An empty value is what a shell passes for an unset variable or a failed command, so it never selects a default.
+Result<> check_values_are_given(const CLI::App& command, const std::set<const CLI::Option*>& exempt_options) {
+  for (const CLI::Option* option : command.parse_order()) {
+    const auto is_blank = [](const std::string& value) { return trim_label(value).empty(); };
+    if (option->get_expected_min() == 0 || exempt_options.contains(option)) continue;
+    if (std::ranges::any_of(option->results(), is_blank))
+      return make_error(ErrorCode::kInvalidArgument, "the value of {} is invalid: it is empty", option->get_name());
+  }
+  for (const CLI::App* child : command.get_subcommands())
+    RETURN_IF_ERROR(check_values_are_given(*child, exempt_options));
+  return {};
+}
+
 }  // namespace
 
 CLI::Validator make_decimal_validator() {
@@ -42,6 +55,12 @@ CLI::App& CommandLine::add_group(const std::string& name, const std::string& des
 
 int CommandLine::run(int argument_count, char** arguments) {
   add_completion_command();
+  for (const std::string_view argument : std::span(arguments, argument_count)) {
+    // CLI11 would take the next argument as the value.
+    if (!argument.starts_with("--") || argument.find('=') != argument.size() - 1) continue;
+    fmt::print(stderr, "strew: {} lacks its value\n", argument);
+    return kUsageExitCode;
+  }
   try {
     app_.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {
@@ -53,7 +72,8 @@ int CommandLine::run(int argument_count, char** arguments) {
     fmt::print(stderr, "{}", app_.help());
     return kUsageExitCode;
   }
-  const Result<> result = action_();
+  Result<> result = check_values_are_given(app_, options_with_empty_value_);
+  if (result) result = action_();
   if (result) return EXIT_SUCCESS;
   fmt::print(stderr, "strew: {}\n", result.error().message);
   return EXIT_FAILURE;
@@ -83,6 +103,10 @@ Result<Config> CommandLine::load_selected_config() const {
   if (path.empty()) return make_error(ErrorCode::kInvalidArgument, "give --config FILE or set STREW_CONFIG");
   const char* token = std::getenv("STREW_TOKEN");
   const std::string api_token = token != nullptr ? trim_label(token) : "";
+  if (token != nullptr && api_token.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "STREW_TOKEN is empty: give a token, or unset it to use the cluster key");
+  }
   if (!std::ranges::all_of(api_token, [](char character) { return std::isgraph(character & UINT8_MAX) != 0; })) {
     return make_error(ErrorCode::kInvalidArgument, "STREW_TOKEN must be one token from `strew token create`");
   }
@@ -105,7 +129,7 @@ void CommandLine::add_completion_command() {
     }
     return Result<>();
   });
-  command.group("")->add_option("WORD", completed_words_, "The words so far, without options");
+  allow_empty_value(command.group("")->add_option("WORD", completed_words_, "The words so far, without options"));
 }
 
 }  // namespace strew

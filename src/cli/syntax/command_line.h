@@ -5,6 +5,7 @@
 #include <any>
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "cli/config.h"
 #include "cli/output.h"
@@ -33,6 +34,9 @@ class CommandLine {
   CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description, Action action = {});
   // Adds a top-level command that only has subcommands.
   CLI::App& add_group(const std::string& name, const std::string& description);
+
+  // Every other option and argument refuses an empty value.
+  void allow_empty_value(const CLI::Option* option) { options_with_empty_value_.insert(option); }
 
   // Returns storage for an option's value, which lives as long as this object.
   template <typename Value>
@@ -77,6 +81,7 @@ class CommandLine {
   std::string config_path_;
   OutputFormat format_ = OutputFormat::kTable;
   std::deque<std::any> values_;
+  std::set<const CLI::Option*> options_with_empty_value_;
   std::vector<std::string> completed_words_;
 };
 

@@ -27,11 +27,11 @@ void add_volume_list_options(CommandLine& cli, CLI::App& list) {
     const auto store = [&volume_options, name](const std::string& text) {
       volume_options.list_parameters[name] = text;
     };
-    list.add_option_function<std::string>("--" + name, store, description)->type_name(type);
+    return list.add_option_function<std::string>("--" + name, store, description)->type_name(type);
   };
-  add_parameter("prefix", "TEXT", "Only the names that start with this");
-  add_parameter("search", "TEXT", "Only the names that contain this, in any case");
-  add_parameter("after", "NAME", "Only the names that sort after this");
+  cli.allow_empty_value(add_parameter("prefix", "TEXT", "Only the names that start with this"));
+  cli.allow_empty_value(add_parameter("search", "TEXT", "Only the names that contain this, in any case"));
+  cli.allow_empty_value(add_parameter("after", "NAME", "Only the names that sort after this"));
   add_parameter("gateway", "NAME", "Only the volumes that this gateway serves");
   add_parameter("tenant", "TENANT", "Only this tenant's volumes");
   add_parameter("sort", "KEY",
@@ -158,10 +158,9 @@ void add_volume_commands(CommandLine& cli) {
   add_named("rename", "Change a volume's name; its URI and its connections stay", rename_volume)
       .add_option("NEW_NAME", volume_options.new_name, "An unused name")
       ->required();
-  add_named("assign", "Give a volume and its snapshots to a tenant", assign_volume)
-      .add_option("--tenant", volume_options.tenant, "'' for none")
-      ->type_name("TENANT")
-      ->required();
+  CLI::App& assign = add_named("assign", "Give a volume and its snapshots to a tenant", assign_volume);
+  cli.allow_empty_value(
+      assign.add_option("--tenant", volume_options.tenant, "'' for none")->type_name("TENANT")->required());
   add_named("flatten", "Make a clone independent of its snapshot, also while it is in use", flatten_volume);
   CLI::App& deletion = add_named("delete", "Move a volume and its snapshots to the trash", delete_volume);
   deletion.add_flag("--force", volume_options.force, "Also if clients are connected; their requests then fail");

@@ -46,6 +46,15 @@ TEST(QuantitiesTest, DurationNeedsAUnit) {
   for (const char* text : {"", "20", "-1s", "inf", "9999999h"}) EXPECT_FALSE(parse_duration(text)) << text;
 }
 
+TEST(QuantitiesTest, RefusesUnitsThatOtherToolsReadDifferently) {
+  for (const char* text : {"1M", " 3 M ", "1M2d"}) EXPECT_FALSE(parse_duration(text)) << text;
+  for (const char* text : {"90m", "90MIN", "1H30M", "5400000MS"}) EXPECT_EQ(parse_duration(text).value_or(0s), 90min);
+  for (const char* text : {"10240", "20 ", "512.0"}) EXPECT_FALSE(parse_volume_size(text)) << text;
+  EXPECT_EQ(get_value(parse_volume_size("10240B")), 10 * kKiB);
+  EXPECT_EQ(get_value(parse_volume_size("1048576")), kMiB);
+  EXPECT_EQ(get_value(parse_volume_size("0")), 0);
+}
+
 TEST(QuantitiesTest, FormattedValuesParseBack) {
   const auto property = [](uint32_t mantissa, uint8_t shift) {
     const uint64_t value = uint64_t{mantissa} << shift % 22;
