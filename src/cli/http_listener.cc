@@ -87,6 +87,15 @@ bool is_connection_reusable(const std::string& header, size_t body_bytes) {
          !find_header_value(header, "connection").contains("close");
 }
 
+// A server may ignore Range. The library would parse it recursively, and copy the response once for each range, before
+// any token is checked. It also starts a line after a bare LF. header is the start of request, in lower case.
+void remove_range_fields(const std::string& header, std::string& request) {
+  constexpr std::string_view kField = "\nrange:";
+  for (size_t index = header.rfind(kField); index != std::string::npos; index = header.rfind(kField, index - 1)) {
+    request.erase(index + 1, header.find('\n', index + 1) - index);
+  }
+}
+
 // Finds only the end of the request. The router validates it.
 Task<Result<ReceivedRequest>> receive_request(StreamReader& reader) {
   size_t end_index = std::string_view::npos;
@@ -112,6 +121,7 @@ Task<Result<ReceivedRequest>> receive_request(StreamReader& reader) {
   ReceivedRequest request{std::string(to_string_view(reader.get_buffered().first(header.size() + body_bytes))),
                           !is_connection_reusable(header, body_bytes)};
   reader.consume(request.bytes.size());
+  remove_range_fields(header, request.bytes);
   co_return request;
 }
 
@@ -240,18 +250,17 @@ class HttpConnectionSet {
   // Returns the part of the response that no probe has sent.
   Task<Result<std::string>> route_on_thread(ReceivedRequest request, Socket& socket, const Socket& transport) {
     const auto response = std::make_shared<PendingResponse>(runtime_.get_mailbox());
-    std::jthread thread;
-    try {
-      thread = std::jthread([this, response, request = std::move(request), host = transport.get_peer_identity()] {
-        response->mailbox->post(
-            [response, bytes = router_.route_request(request.bytes, request.is_last, host, response)]() mutable {
-              response->bytes = std::move(bytes);
-              response->changed.notify_all();
-            });
-      });
-    } catch (const std::system_error& error) {
+    ThreadFunction route = [this, response, request = std::move(request), host = transport.get_peer_identity()] {
+      response->mailbox->post(
+          [response, bytes = router_.route_request(request.bytes, request.is_last, host, response)]() mutable {
+            response->bytes = std::move(bytes);
+            response->changed.notify_all();
+          });
+    };
+    const Result<std::jthread> thread = try_start_thread(route);
+    if (!thread) {
       evict_client(0, "no thread can be started");
-      co_return make_error(ErrorCode::kBusy, "{}", error.what());
+      co_return std::unexpected(thread.error());
     }
     size_t sent_bytes = 0;
     while (!response->bytes) {
@@ -347,7 +356,7 @@ Result<> HttpListener::listen(const std::string& address, const std::optional<Tl
   };
   std::promise<Result<>> promise;
   std::future<Result<>> future = promise.get_future();
-  thread_ = std::jthread([serve_address, listening = std::move(promise)]() mutable {
+  thread_ = start_thread([serve_address, listening = std::move(promise)]() mutable {
     if (Result<> result = serve_address(listening); !result) listening.set_value(std::move(result));
   });
   return future.get();

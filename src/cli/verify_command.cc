@@ -17,6 +17,7 @@ struct Shard {
   std::atomic<uint64_t> verified_chunk_count = 0;
   std::atomic<uint64_t> read_bytes = 0;
   std::future<Result<VerifyReport>> report;
+  std::jthread thread;
 };
 
 Result<std::vector<VolumeId>> list_volume_ids(const Config& config, const std::string& path) {
@@ -68,7 +69,9 @@ Result<> verify_cluster(const Config& config, uint32_t thread_count, OutputForma
       shard.verified_chunk_count = report.verified_chunk_count;
       shard.read_bytes = report.read_bytes;
     };
-    shards[index].report = std::async(std::launch::async, verify_shard, std::cref(config), volumes, settings);
+    std::packaged_task task([&config, volumes, settings] { return verify_shard(config, volumes, settings); });
+    shards[index].report = task.get_future();
+    shards[index].thread = start_thread(std::move(task));
   }
   VerifyReport total;
   ProgressPrinter progress;

@@ -63,3 +63,17 @@ def test_bytes_after_a_request_of_uncertain_length_are_not_a_request(cluster):
                    "Content-Length: 0\r\nContent-Length: 5", "Connection: Close"):
         assert len(list_statuses(f"{post}{fields}\r\n\r\n")) == 1, fields
     assert list_statuses(f"GET /v1/ping HTTP/1.0\r\n{authorization}\r\n") == [200]
+
+
+def test_range_header_does_not_multiply_a_response(cluster):
+    def fetch_script(header):
+        host, port = cluster.cluster_settings["api_addresses"][0].split(":")
+        with socket.create_connection((host, int(port))) as connection:
+            connection.sendall(f"GET /dashboard.js HTTP/1.1\r\n{header}Connection: close\r\n\r\n".encode())
+            return connection.makefile("rb").read()
+
+    expected_response = fetch_script("")
+    assert expected_response.startswith(b"HTTP/1.1 200")
+    ranges = "bytes=" + ",".join(["0-"] * 100)
+    for header in (f"Range: {ranges}\r\n", f"rAnGe:{ranges}\r\nRange: {ranges}\r\n", f"A: b\nRange: {ranges}\r\n"):
+        assert len(fetch_script(header)) == len(expected_response)

@@ -45,7 +45,7 @@ Executor& LinuxRuntime::start_worker_loop(size_t thread_index) {
   const bool is_bulk = get_thread_kind(thread_index) == ThreadKind::kBulk;
   std::promise<Executor*> promise;
   std::future<Executor*> executor = promise.get_future();
-  loop.thread = std::jthread([&loop, thread_index, is_bulk, name = logger_.name(), policy = poll_policy_,
+  loop.thread = start_thread([&loop, thread_index, is_bulk, name = logger_.name(), policy = poll_policy_,
                               nice_increment = bulk_nice_increment_, started = std::move(promise)]() mutable {
     if (is_bulk) {
       configure_bulk_thread(nice_increment);

@@ -4,10 +4,10 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <thread>
 #include <vector>
 
 #include "runtime/linux/file_descriptor.h"
+#include "runtime/linux/thread_start.h"
 #include "runtime/sync.h"
 
 namespace strew {
@@ -32,8 +32,8 @@ class Mailbox {
   std::vector<Function> functions_;
 };
 
-// Runs a blocking function on a thread of its own. Cancellation does not stop the thread, so function owns all that it
-// uses.
+// Runs a blocking function on a thread of its own, and waits while none can be started. Cancellation does not stop the
+// thread, so function owns all that it uses.
 template <std::invocable Function>
 Task<std::invoke_result_t<Function>> run_on_thread(std::shared_ptr<Mailbox> mailbox, Function function) {
   struct State {
@@ -41,10 +41,13 @@ Task<std::invoke_result_t<Function>> run_on_thread(std::shared_ptr<Mailbox> mail
     Event finished;
   };
   auto state = std::make_shared<State>();
-  std::thread([mailbox, state, function = std::move(function)]() mutable {
+  ThreadFunction run = [mailbox, state, function = std::move(function)]() mutable {
     state->result.emplace(function());
     mailbox->post([state = std::move(state)] { state->finished.set(); });
-  }).detach();
+  };
+  Result<std::jthread> thread = try_start_thread(run);
+  for (; !thread; thread = try_start_thread(run)) co_await sleep_for(kThreadStartRetryDelay);
+  thread->detach();
   co_await state->finished.wait();
   co_return std::move(*state->result);
 }

@@ -8,6 +8,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "runtime/linux/thread_start.h"
+
 namespace strew {
 namespace {
 
@@ -40,7 +42,7 @@ void start_background_thread(std::function<void()> function) {
   sigset_t previous_signals{};
   ::sigfillset(&all_signals);
   ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
-  std::thread(std::move(function)).detach();
+  start_thread(std::move(function)).detach();
   ::pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
 }
 
