@@ -50,7 +50,7 @@ stored::Volume make_volume(uint32_t id, const json& options) {
 }
 
 Task<Result<>> fill_catalog(LinuxRuntime& runtime, const Config& config, const json& options) {
-  CO_ASSIGN_OR_RETURN(const TlsCredentials credentials, load_etcd_client_credentials(config));
+  CO_ASSIGN_OR_RETURN(const auto credentials, load_etcd_client_credentials(config));
   EtcdStore metadata(runtime, {.endpoints = config.etcd_endpoints, .tls_credentials = credentials});
   Election election(runtime, metadata, "benchmark");
   CO_ASSIGN_OR_RETURN(Leadership leadership, co_await election.campaign());

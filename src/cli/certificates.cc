@@ -70,16 +70,20 @@ Result<std::string> load_server_authorities(const Config& config) {
   return derived_pem + file_pem;
 }
 
-Result<TlsCredentials> load_etcd_client_credentials(const Config& config) {
-  ASSIGN_OR_RETURN(TlsCredentials credentials,
-                   derive_etcd_authority(config.cluster_key.get_keys().get_oldest())
-                       .issue_credentials({.common_name = "Strew controller", .is_client = true}));
-  credentials.ca_pem = join_authorities(config, derive_etcd_authority);
-  if (!config.etcd_files.ca_file.empty()) {
-    ASSIGN_OR_RETURN(credentials.ca_pem, read_text_file(config.directory / config.etcd_files.ca_file));
+Result<std::vector<TlsCredentials>> load_etcd_client_credentials(const Config& config) {
+  const KeySet keys = config.cluster_key.get_keys();
+  std::vector<TlsCredentials> alternatives;
+  for (const Secret& key : keys.list_keys()) {
+    ASSIGN_OR_RETURN(TlsCredentials credentials, derive_etcd_authority(key).issue_credentials(
+                                                     {.common_name = "Strew controller", .is_client = true}));
+    if (!config.etcd_files.ca_file.empty()) {
+      ASSIGN_OR_RETURN(credentials.ca_pem, read_text_file(config.directory / config.etcd_files.ca_file));
+    }
+    RETURN_IF_ERROR(read_certificate_files(config, config.etcd_files, "etcd", credentials));
+    // With etcd.ca_file, the first alternative is the only one in use.
+    alternatives.insert(key == keys.get_oldest() ? alternatives.begin() : alternatives.end(), std::move(credentials));
   }
-  RETURN_IF_ERROR(read_certificate_files(config, config.etcd_files, "etcd", credentials));
-  return credentials;
+  return alternatives;
 }
 
 }  // namespace strew

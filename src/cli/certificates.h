@@ -26,6 +26,7 @@ Result<TlsCredentials> load_server_credentials(const Config& config, const Secre
 // Returns the PEM certificates with which clients verify those servers.
 Result<std::string> load_server_authorities(const Config& config);
 
-Result<TlsCredentials> load_etcd_client_credentials(const Config& config);
+// Returns one alternative for each cluster key. A member trusts at least the key that issued its own certificate.
+Result<std::vector<TlsCredentials>> load_etcd_client_credentials(const Config& config);
 
 }  // namespace strew

@@ -53,12 +53,27 @@ Result<Json> wait_for_processes(const Config& config, const Secret& key, const s
   }
 }
 
+// An outdated key file would replace the cluster's keys when it is copied. Controllers report their keys at once, and a
+// silent one is not judged, so that the rotation can exclude its machine.
+Result<> check_controllers_have_only(const Config& config, const Secret& key) {
+  ASSIGN_OR_RETURN(const Json status, ApiClient(config).get("/v1/keys"));
+  for (const Json& group : get_field(status, "processes")) {
+    const std::string active_id = get_text(group, "active_key");
+    if (get_text(group, "role") != "controller" || active_id == "unknown") continue;
+    if (active_id == describe_key_id(key) && get_text(group, "other_key").empty()) continue;
+    return make_error(ErrorCode::kConflict,
+                      "{} differs from that of {}: copy the current file first, and see `strew key status`",
+                      config.key_file, join_first_names(list_texts(get_field(group, "names"), "controller ")));
+  }
+  return {};
+}
+
 // A member that this machine cannot reach at all is not judged.
 Result<> check_etcd_accepts(const Config& config, const Secret& key) {
   Config retired_config = config;
   retired_config.cluster_key = {key};
-  ASSIGN_OR_RETURN(const TlsCredentials current_credentials, load_etcd_client_credentials(config));
-  ASSIGN_OR_RETURN(const TlsCredentials retired_credentials, load_etcd_client_credentials(retired_config));
+  ASSIGN_OR_RETURN(const auto current_credentials, load_etcd_client_credentials(config));
+  ASSIGN_OR_RETURN(const auto retired_credentials, load_etcd_client_credentials(retired_config));
   for (const std::string& endpoint : config.etcd_endpoints) {
     const HttpRequest request{.url = endpoint + "/version", .timeout = 2s};
     if (HttpClient(retired_credentials).send(request) || !HttpClient(current_credentials).send(request)) continue;
@@ -90,6 +105,7 @@ Result<> add_cluster_key(const Config& config, OutputFormat format) {
     return make_error(ErrorCode::kConflict, "a rotation is in progress: its next step is `strew key {}`",
                       keys.is_other_next ? "activate" : "retire");
   }
+  RETURN_IF_ERROR(check_controllers_have_only(config, keys.active));
   return replace_keys(config, {keys.active, generate_key(), /*is_other_next=*/true}, "run `strew key activate`",
                       format);
 }

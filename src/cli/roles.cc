@@ -273,7 +273,7 @@ class GatewayProcess {
     block_role_signals();
     std::vector<std::jthread> others;
     for (size_t index = 1; index < states_.size(); ++index) {
-      others.emplace_back([this, index] { states_[index].result = run_thread(index); });
+      others.push_back(start_thread([this, index] { states_[index].result = run_thread(index); }));
     }
     states_.front().result = run_thread(0);
     others.clear();
@@ -444,7 +444,7 @@ Result<> run_controller(const Config& config, const RoleOptions& options) {
     ASSIGN_OR_RETURN(settings.data_key_store, open_data_key_file(path, config.cluster_key.get_keys()));
   }
   ASSIGN_OR_RETURN(const auto api_credentials, load_api_credentials(config, options.api_listen_address));
-  ASSIGN_OR_RETURN(const TlsCredentials etcd_credentials, load_etcd_client_credentials(config));
+  ASSIGN_OR_RETURN(const auto etcd_credentials, load_etcd_client_credentials(config));
   ASSIGN_OR_RETURN(const auto runtime, create_runtime(config, settings.name, options));
   warn_about_plaintext_etcd(*runtime, config);
   delay_page_release();
@@ -452,7 +452,7 @@ Result<> run_controller(const Config& config, const RoleOptions& options) {
                                 .tls_credentials = etcd_credentials});
   ApiServer api(*runtime, config.cluster_key, config.controller_addresses);
   const auto reload_certificates = [&]() -> Result<> {
-    ASSIGN_OR_RETURN(const TlsCredentials client_credentials, load_etcd_client_credentials(config));
+    ASSIGN_OR_RETURN(const auto client_credentials, load_etcd_client_credentials(config));
     metadata.set_credentials(client_credentials);
     ASSIGN_OR_RETURN(const auto server_credentials, load_api_credentials(config, options.api_listen_address));
     return server_credentials ? api.set_credentials(*server_credentials) : Result<>();

@@ -57,11 +57,13 @@ def test_overwritten_cluster_key_keeps_the_data_if_one_process_has_its_file(clus
     assert_fully_redundant(cluster)
 
 
-def test_wrong_cluster_key_without_key_files_makes_data_unavailable_until_the_previous_key_returns(cluster):
+def test_wrong_cluster_key_without_key_files_makes_data_unavailable_until_the_previous_key_returns(start_cluster):
+    cluster = start_cluster(nbd_transport="unix")  # Its etcd uses TLS.
     load, key_ids = fill_and_crash(cluster)
     previous_text = (cluster.directory / "cluster.key").read_text()
     remove_key_files(cluster)
     cluster = overwrite_cluster_key(cluster)
+    cluster.run_command("etcd-certificate", cluster.directory / "certificates")
     opened_journal_count = len(find_log_events(cluster, "gateway", "journal_opened"))
     start_without_waiting(cluster)
     wait_until(lambda: find_log_events(cluster, "gateway", "data_key_unavailable"), "the gateway logs the cause")

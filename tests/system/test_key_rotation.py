@@ -132,6 +132,15 @@ def test_tls_credentials_of_both_keys_work_until_the_old_key_is_retired(start_cl
         connect_with("old")
 
 
+def test_rotation_does_not_start_from_an_outdated_key_file(cluster):
+    outdated_machine = make_machine(cluster, "outdated")
+    outdated_text = (outdated_machine.directory / "cluster.key").read_text()
+    for step in ("add", "activate"):
+        wait_for_keys(cluster, cluster.query_object("key", step))
+        assert_refused(outdated_machine, "copy the current file first", "key", "add")
+    assert (outdated_machine.directory / "cluster.key").read_text() == outdated_text
+
+
 def test_nvme_secrets_of_both_keys_work_until_the_old_key_is_retired(cluster):
     cluster.create_volume("vm1", MIB)
     old_attachment = raw_nvme.attach_host(cluster, "vm1")

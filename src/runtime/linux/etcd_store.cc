@@ -132,7 +132,7 @@ class EtcdStore::Client {
  public:
   explicit Client(EtcdSettings settings) : settings_(std::move(settings)) {}
 
-  void set_credentials(const TlsCredentials& credentials) {
+  void set_credentials(const std::vector<TlsCredentials>& credentials) {
     const std::scoped_lock lock(mutex_);
     credentials_ = credentials;
   }
@@ -232,7 +232,9 @@ class EtcdStore::Client {
       return {};
     };
     std::vector<std::future<Result<>>> threads(std::min(parts.size(), kMaxListThreadCount));
-    for (auto& thread : threads) thread = std::async(std::launch::async, list_next_parts, request);
+    // If no thread can be started, get() runs the function.
+    for (auto& thread : threads)
+      thread = std::async(std::launch::async | std::launch::deferred, list_next_parts, request);
     for (auto& thread : threads) RETURN_IF_ERROR(thread.get());
     std::vector<MetadataEntry> entries;
     for (auto& part_entries : entries_by_part) std::ranges::move(part_entries, std::back_inserter(entries));
@@ -318,7 +320,7 @@ class EtcdStore::Client {
   const EtcdSettings settings_;
   std::atomic<size_t> endpoint_index_ = 0;
   std::mutex mutex_;
-  TlsCredentials credentials_ = settings_.tls_credentials;
+  std::vector<TlsCredentials> credentials_ = settings_.tls_credentials;
   std::vector<std::unique_ptr<HttpClient>> idle_clients_;
 };
 
@@ -333,7 +335,7 @@ EtcdStore::EtcdStore(LinuxRuntime& runtime, EtcdSettings settings)
   }
 }
 
-void EtcdStore::set_credentials(const TlsCredentials& credentials) {
+void EtcdStore::set_credentials(const std::vector<TlsCredentials>& credentials) {
   client_->set_credentials(credentials);
   for (const auto& [endpoint, member_client] : member_clients_) member_client->set_credentials(credentials);
 }

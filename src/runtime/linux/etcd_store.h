@@ -20,7 +20,7 @@ namespace strew {
 
 struct EtcdSettings {
   std::vector<std::string> endpoints;  // Each is "http://host:port" or "https://host:port". There is at least one.
-  TlsCredentials tls_credentials;
+  std::vector<TlsCredentials> tls_credentials = {TlsCredentials()};  // The alternatives of HttpClient.
   // A list first reads one entry within this time, which detects an endpoint that does not answer.
   Duration request_timeout = 2s;
   size_t first_page_entry_count = 16;
@@ -43,7 +43,7 @@ class EtcdStore final : public MetadataStore {
   Task<Result<int64_t>> commit(MetadataTransaction transaction) override;
   Task<std::vector<ProbeResult>> probe_members() override;
   // For the later requests.
-  void set_credentials(const TlsCredentials& credentials);
+  void set_credentials(const std::vector<TlsCredentials>& credentials);
 
  private:
   class Client;

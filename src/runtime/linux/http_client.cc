@@ -47,8 +47,8 @@ void set_tls_options(CURL* handle, TlsCredentials& credentials) {
 
 }  // namespace
 
-HttpClient::HttpClient(TlsCredentials credentials)
-    : credentials_(std::move(credentials)), handle_(nullptr, curl_easy_cleanup) {
+HttpClient::HttpClient(std::vector<TlsCredentials> alternatives)
+    : alternatives_(std::move(alternatives)), handle_(nullptr, curl_easy_cleanup) {
   static const CURLcode initialization_result = curl_global_init(CURL_GLOBAL_DEFAULT);
   STREW_CHECK(initialization_result == CURLE_OK);
   handle_.reset(curl_easy_init());
@@ -56,6 +56,14 @@ HttpClient::HttpClient(TlsCredentials credentials)
 }
 
 Result<HttpResponse> HttpClient::send(const HttpRequest& request) {
+  STREW_CHECK(!alternatives_.empty());
+  for (size_t attempt_count = 1;; ++attempt_count, ++alternative_index_) {
+    Result<HttpResponse> response = send_with(request, alternatives_[alternative_index_ % alternatives_.size()]);
+    if (!is_server_unverified_ || was_sent() || attempt_count == alternatives_.size()) return response;
+  }
+}
+
+Result<HttpResponse> HttpClient::send_with(const HttpRequest& request, TlsCredentials& credentials) {
   curl_slist* headers = curl_slist_append(nullptr, "Expect:");
   for (const std::string& header : request.headers) headers = curl_slist_append(headers, header.c_str());
   CURL* handle = handle_.get();
@@ -82,7 +90,7 @@ Result<HttpResponse> HttpClient::send(const HttpRequest& request) {
   curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, count_transmission);
   curl_easy_setopt(handle, CURLOPT_PREREQDATA, &transmission_count_);
   if (request.url.starts_with("https:")) {
-    set_tls_options(handle, credentials_);
+    set_tls_options(handle, credentials);
     curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, error_detail.data());
   }
   if (request.method != "GET") {
@@ -91,6 +99,7 @@ Result<HttpResponse> HttpClient::send(const HttpRequest& request) {
   }
 
   const CURLcode code = curl_easy_perform(handle);
+  is_server_unverified_ = code == CURLE_PEER_FAILED_VERIFICATION;
   if (code == CURLE_WRITE_ERROR) {
     return make_error(ErrorCode::kNoSpace, "{}: the response exceeds {} bytes", request.url,
                       request.max_response_bytes);

@@ -29,17 +29,23 @@ struct HttpResponse {
 class HttpClient {
  public:
   // For https, it trusts only credentials.ca_pem, and presents the certificate if there is one.
-  explicit HttpClient(TlsCredentials credentials = {});
+  explicit HttpClient(TlsCredentials credentials = {}) : HttpClient(std::vector{std::move(credentials)}) {}
+  // It uses the alternative whose ca_pem verifies the server. There is at least one.
+  explicit HttpClient(std::vector<TlsCredentials> alternatives);
 
   // A connection is reused only with the credentials that opened it.
-  void set_credentials(const TlsCredentials& credentials) { credentials_ = credentials; }
+  void set_credentials(const std::vector<TlsCredentials>& alternatives) { alternatives_ = alternatives; }
   // Returns kUnavailable or kTimeout if no response arrives, and kNoSpace if it exceeds max_response_bytes.
   Result<HttpResponse> send(const HttpRequest& request);
   // False only if the last request certainly did not reach the server.
   bool was_sent() const { return transmission_count_ > 0; }
 
  private:
-  TlsCredentials credentials_;
+  Result<HttpResponse> send_with(const HttpRequest& request, TlsCredentials& credentials);
+
+  std::vector<TlsCredentials> alternatives_;
+  size_t alternative_index_ = 0;       // Modulo the size of alternatives_.
+  bool is_server_unverified_ = false;  // In the last attempt.
   std::unique_ptr<void, void (*)(void*)> handle_;
   int transmission_count_ = 0;
 };
