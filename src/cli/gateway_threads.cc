@@ -182,6 +182,7 @@ void GatewayThreads::resume_kept_connections(Member& member, const std::string& 
   std::map<std::string, FileDescriptor> listeners;
   // A descriptor is -1 if the predecessor could not duplicate it.
   for (wire::KeptThread& thread : std::exchange(member.kept, {})) {
+    member.gateway->restore_traffic(thread);
     for (const auto& [address, descriptor] : thread.listeners()) {
       if (descriptor >= 0) listeners.emplace(address, descriptor);
     }

@@ -181,11 +181,14 @@ Task<> Gateway::save_state(wire::KeptThread& thread) {
   while (is_busy() && components.runtime.now() < deadline) co_await sleep_for(1ms);
   co_await sleep_for(kReplyFlushDelay);
   *thread.mutable_clients() = components.router.get_clients().save_clients();
+  components.meter.save_traffic(thread);
 }
 
 void Gateway::restore_clients(const wire::KeptClients& clients) {
   components_->router.get_clients().restore_clients(clients);
 }
+
+void Gateway::restore_traffic(const wire::KeptThread& thread) { components_->meter.restore_traffic(thread); }
 
 Task<std::string> Gateway::find_serving_address(std::string export_name) {
   if (!validate_volume_reference(export_name)) co_return "";

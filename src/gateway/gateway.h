@@ -35,6 +35,7 @@ class Gateway {
   Task<> save_state(wire::KeptThread& thread);
   // In the successor, before run and before any connection.
   void restore_clients(const wire::KeptClients& clients);
+  void restore_traffic(const wire::KeptThread& thread);
 
   // Returns the RPC address of the gateway that serves the volume, or an empty string if that is not known.
   Task<std::string> find_serving_address(std::string export_name);

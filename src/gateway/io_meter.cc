@@ -230,9 +230,24 @@ void IoMeter::add_traffic(VolumeId volume, VolumeClients& clients) {
   traffic.set_written_bytes(writes.size_bytes);
   traffic.set_write_latency_us(writes.latency / 1us);
   traffic.set_throttled_us(clients.throttling.throttled_time / 1us);
-  wire::VolumeTraffic& total = unreported_traffic_[volume];
-  total.set_volume(std::to_underlying(volume));
+  traffic.set_volume(std::to_underlying(volume));
+  add_unreported_traffic(traffic);
+}
+
+void IoMeter::add_unreported_traffic(const wire::VolumeTraffic& traffic) {
+  wire::VolumeTraffic& total = unreported_traffic_[VolumeId{traffic.volume()}];
+  total.set_volume(traffic.volume());
   add_volume_traffic(total, traffic);
+}
+
+void IoMeter::save_traffic(wire::KeptThread& thread) {
+  close_window();
+  for (auto& [id, traffic] : std::exchange(unreported_traffic_, {}))
+    *thread.add_unreported_traffic() = std::move(traffic);
+}
+
+void IoMeter::restore_traffic(const wire::KeptThread& thread) {
+  for (const wire::VolumeTraffic& traffic : thread.unreported_traffic()) add_unreported_traffic(traffic);
 }
 
 void IoMeter::take_traffic(wire::GatewayHeartbeatRequest& request) {

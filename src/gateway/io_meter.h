@@ -29,6 +29,9 @@ class IoMeter {
   void fill_heartbeat(wire::GatewayHeartbeatRequest& request, bool includes_rates = true);
   // Adds the traffic of each volume that no earlier call has added.
   void take_traffic(wire::GatewayHeartbeatRequest& request);
+  // For a reload. The first takes all traffic that no heartbeat has taken, and the second adds it to later heartbeats.
+  void save_traffic(wire::KeptThread& thread);
+  void restore_traffic(const wire::KeptThread& thread);
   // The next heartbeat lists every volume.
   void request_all_clients() { needs_all_clients_ = true; }
   // Is set when a volume gets its first connection or loses its last. fill_heartbeat resets it.
@@ -74,6 +77,7 @@ class IoMeter {
   void close_window();
   // Called once for each window of a volume, at its end.
   void add_traffic(VolumeId volume, VolumeClients& clients);
+  void add_unreported_traffic(const wire::VolumeTraffic& traffic);
 
   Runtime& runtime_;
   wire::GatewayIoTotals totals_;

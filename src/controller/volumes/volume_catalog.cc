@@ -209,6 +209,7 @@ Result<> VolumeCatalog::assign_volume(const Volume& volume, const std::string& t
   RETURN_IF_ERROR(tenants_.check_quota(tenant, 1, volume.get_record().size_bytes()));
   tenants_.remove_volume(volume.durable);
   change_volume(volume.get_id(), [&](stored::Volume& durable) { durable.set_tenant(tenant); });
+  restart_traffic_counters(volume.get_id());
   tenants_.add_volume(volume.durable);
   return {};
 }
@@ -250,6 +251,7 @@ Result<> VolumeCatalog::rename_volume(const Volume& volume, const std::string& n
     record.set_requires_export_name(retired_names_.contains(new_name));
   });
   add_to_indexes(volume);
+  restart_traffic_counters(volume.get_id());
   if (volume.get_record().journal() == 0) return {};
   stored::RetiredName& retired = unconfirmed_renames_[previous_name];
   retired.set_name(previous_name);
@@ -435,7 +437,12 @@ double VolumeCatalog::compute_garbage_fraction() const {
 
 void VolumeCatalog::add_traffic(const wire::VolumeTraffic& traffic) {
   const auto found = volumes_.find(VolumeId{traffic.volume()});
-  if (found == volumes_.end()) return;
+  if (found == volumes_.end()) {
+    const auto erased = erased_volume_tenants_.find(VolumeId{traffic.volume()});
+    if (erased != erased_volume_tenants_.end() && tenants_.find_tenant(erased->second))
+      add_volume_traffic(tenants_.get_traffic(erased->second), traffic);
+    return;
+  }
   add_volume_traffic(found->second.traffic, traffic);
   if (const std::string& tenant = found->second.durable.tenant(); !tenant.empty())
     add_volume_traffic(tenants_.get_traffic(tenant), traffic);

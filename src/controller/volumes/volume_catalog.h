@@ -11,6 +11,7 @@
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -164,6 +165,8 @@ class VolumeCatalog {
   void retire_name_if_in_use(const Volume& volume);
   // Changes the memory only. It follows record_change.
   void advance_fence(Volume& volume);
+  // The name and the tenant identify a volume's metrics, so a new series must not start with the total of another.
+  void restart_traffic_counters(VolumeId id) { volumes_.at(id).traffic.Clear(); }
   void add_to_indexes(const Volume& volume);
   void remove_from_indexes(const Volume& volume);
   void save_volume(const Volume& volume);
@@ -182,6 +185,9 @@ class VolumeCatalog {
   std::map<JournalId, std::set<VolumeId>> ids_by_journal_;  // No set is empty.
   std::map<SnapshotKey, std::set<VolumeId>> clones_;        // No set is empty.
   const std::set<VolumeId> no_clones_;
+  // The tenants of erased volumes, whose gateways may still report traffic. The queue has the end of each entry.
+  std::map<VolumeId, std::string> erased_volume_tenants_;
+  std::deque<std::pair<TimePoint, VolumeId>> erased_volume_expiries_;
   std::set<std::string> retired_names_;
   std::map<std::string, stored::RetiredName> unconfirmed_renames_;  // By the previous name.
   DetachedVolumeQueue detached_volumes_;

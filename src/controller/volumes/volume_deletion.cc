@@ -41,6 +41,7 @@ Result<> VolumeCatalog::restore_volume(const Volume& volume, const std::string& 
     record.set_name(name);
   });
   add_to_indexes(volume);
+  restart_traffic_counters(id);
   runtime_.count_event("trash.volume_restored");
   runtime_.get_logger().info("volume_restored volume={} name={}", id, name);
   return {};
@@ -92,6 +93,16 @@ void VolumeCatalog::erase_volume(const Volume& volume) {
     counter_.set_deletion_cursor(cursor_);
   }
   counter_.set_min_cursor(cursor_);
+  // Gateways report at least every 10 s.
+  constexpr Duration kLateTrafficPeriod = 5min;
+  while (!erased_volume_expiries_.empty() && erased_volume_expiries_.front().first < runtime_.now()) {
+    erased_volume_tenants_.erase(erased_volume_expiries_.front().second);
+    erased_volume_expiries_.pop_front();
+  }
+  if (!volume.durable.tenant().empty()) {
+    erased_volume_tenants_[VolumeId{id}] = volume.durable.tenant();
+    erased_volume_expiries_.emplace_back(runtime_.now() + kLateTrafficPeriod, VolumeId{id});
+  }
   attachments_.forget_volume(VolumeId{id});
   remove_from_indexes(volume);
   volumes_.erase(VolumeId{id});
