@@ -12,7 +12,7 @@ build_packages=(
 test_packages=(
   clang-format-19 clang-tidy-19 libclang-rt-19-dev llvm-19 flake8 mypy shellcheck spin gcc
   python3-cryptography python3-libnbd python3-libvirt python3-numpy python3-pytest python3-pytest-timeout python3-pytest-xdist
-  busybox-static chromium cpio curl e2fsprogs etcd-client fio iproute2 jq libvirt-daemon openssl prometheus
+  busybox-static chromium cpio curl e2fsprogs etcd-client fio iproute2 jq libvirt-clients libvirt-daemon openssl prometheus
   qemu-system-x86 qemu-utils strace
 )
 
