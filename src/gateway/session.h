@@ -16,6 +16,11 @@ namespace strew {
 class CloseDetector;
 class Socket;
 
+// A request's share of an admission budget.
+struct AdmissionPermit : ListHook {
+  Semaphore::Permit permit;
+};
+
 struct WriteContent {
   uint64_t offset = 0;
   uint64_t size_bytes = 0;
@@ -95,6 +100,11 @@ class Session {
   virtual Event& get_end_event() = 0;
   // True while the volume's rate limits are delaying requests.
   virtual bool is_throttled() const { return false; }
+  virtual bool has_limits() const { return false; }
+  // Waits for the rate limits in advance, so that the next read or write of size_bytes does not.
+  virtual Task<> reserve_limits(uint64_t /*size_bytes*/) { co_return; }
+  // Empties permit as soon as the rate limits delay a request of this session. Either may be destroyed first.
+  virtual void release_when_throttled(AdmissionPermit& /*permit*/) {}
 
   virtual bool is_read_only() const { return false; }
   // The names of the snapshots that get_dirty_extents can compare with.

@@ -15,10 +15,11 @@ Semaphore::Awaiter AdmissionQueue::acquire_permit(const RequestMemory::Account& 
   return budget.acquire(std::max(size_bytes, settings_.min_charged_bytes));
 }
 
-std::unique_ptr<AdmissionQueue::Grant> AdmissionQueue::make_grant(Semaphore::Permit permit) {
+std::unique_ptr<AdmissionQueue::Grant> AdmissionQueue::make_grant(Semaphore::Permit permit, Session& session) {
   auto grant = std::make_unique<Grant>();
   grant->queue = this;
-  grant->permit = std::move(permit);
+  grant->share.permit = std::move(permit);
+  session.release_when_throttled(grant->share);
   recent_grants_.push_back(*grant);
   return grant;
 }
@@ -27,7 +28,7 @@ Task<> AdmissionQueue::expire_grants() {
   while (true) {
     co_await sleep_for(settings_.expiry_interval);
     if (!std::exchange(has_old_success_, false)) {
-      old_grants_.clear_and_dispose([](Grant* grant) { grant->permit = {}; });
+      old_grants_.clear_and_dispose([](Grant* grant) { grant->share.permit = {}; });
     }
     for (Grant& grant : recent_grants_) grant.is_old = true;
     old_grants_.splice(old_grants_.end(), recent_grants_);

@@ -7,6 +7,7 @@
 // - Reads and writes have separate budgets, so writes that cannot complete delay no other connection's reads.
 // - A connection's first request has a separate budget too, so deep queues delay no client of queue depth 1. That
 //   ends when the other connections of its volume hold a whole budget.
+// - A request that waits for its volume's rate limit holds no permit, and memory only while that is plentiful.
 // - A permit is old once an expiry interval has ended after its grant. At the end of an interval in which no request
 //   with an old permit has succeeded, old permits expire: their requests are blocked, not queued behind other work.
 #pragma once
@@ -15,6 +16,7 @@
 
 #include "gateway/frontend/reload_pause.h"
 #include "gateway/frontend/request_memory.h"
+#include "gateway/session.h"
 #include "runtime/task_scope.h"
 
 namespace strew::frontend {
@@ -38,7 +40,7 @@ class AdmissionQueue {
     void record_success() const { queue->has_old_success_ |= is_old; }
 
     AdmissionQueue* queue = nullptr;
-    Semaphore::Permit permit;
+    AdmissionPermit share;
     bool is_old = false;
   };
 
@@ -47,7 +49,7 @@ class AdmissionQueue {
   // is_first tells that the connection of account has no request in progress.
   Semaphore::Awaiter acquire_permit(const RequestMemory::Account& account, bool is_first, uint64_t size_bytes);
   // Starts the permit's expiry period.
-  std::unique_ptr<Grant> make_grant(Semaphore::Permit permit);
+  std::unique_ptr<Grant> make_grant(Semaphore::Permit permit, Session& session);
 
  private:
   Task<> expire_grants();
@@ -67,6 +69,12 @@ struct RequestAdmission {
         writes(runtime, settings),
         memory(runtime, settings.memory_bytes, settings.release_free_pages),
         pause(runtime) {}
+
+  // Tells that a request must wait in Session::reserve_limits before it reserves memory.
+  bool should_reserve_limits(const Session& session, uint64_t size_bytes) const {
+    // The bound exempts a discard's list of ranges, which the limits do not count.
+    return size_bytes >= kBlockBytes && memory.is_scarce(size_bytes) && session.has_limits();
+  }
 
   AdmissionQueue reads;
   AdmissionQueue writes;

@@ -56,9 +56,20 @@ void RequestMemory::evict_stalled_account() {
 void RequestMemory::Account::set_usage(uint64_t request_bytes, uint64_t reply_bytes) {
   if (request_bytes + reply_bytes < get_total_bytes()) memory_.released_.notify_all();
   memory_.used_bytes_ = memory_.used_bytes_ - get_total_bytes() + request_bytes + reply_bytes;
+  uint64_t& volume_bytes = volume_->second.used_bytes;
+  STREW_CHECK(volume_bytes >= get_total_bytes());
+  volume_bytes = volume_bytes - get_total_bytes() + request_bytes + reply_bytes;
+  if (write_bytes_ > request_bytes) memory_.write_bytes_ -= std::exchange(write_bytes_, request_bytes) - request_bytes;
   memory_.max_used_bytes_ = std::max(memory_.max_used_bytes_, memory_.used_bytes_);
   request_bytes_ = request_bytes;
   reply_bytes_ = reply_bytes;
+}
+
+void RequestMemory::Account::add_request(uint64_t size_bytes, bool is_write) {
+  set_usage(request_bytes_ + size_bytes, reply_bytes_);
+  if (!is_write) return;
+  write_bytes_ += size_bytes;
+  memory_.write_bytes_ += size_bytes;
 }
 
 RequestMemory::Account::Account(RequestMemory& memory, std::function<void()> evict)
@@ -72,6 +83,7 @@ RequestMemory::Account::~Account() {
 }
 
 void RequestMemory::Account::set_volume(const std::string& name) {
+  STREW_CHECK(get_total_bytes() == 0);
   leave_volume();
   volume_ = memory_.volumes_.try_emplace(name).first;
   ++volume_->second.account_count;
@@ -95,8 +107,9 @@ bool RequestMemory::Account::can_reserve(uint64_t size_bytes, bool is_write) con
   if (oldest != nullptr && account_bytes >= oldest->size_bytes) return false;
   if (account_bytes >= kSmallAccountBytes) {
     if (oldest != nullptr && oldest->is_overdue && volume.used_bytes >= kSmallAccountBytes) return false;
-    needed_bytes = std::max({needed_bytes, std::min(volume.used_bytes, memory_.limit_bytes_ / 4),
-                             is_write ? std::max(memory_.limit_bytes_ / 16, kReadReserveBytes + size_bytes) : 0});
+    const uint64_t read_reserve_bytes = std::max(memory_.limit_bytes_ / 16, kReadReserveBytes + size_bytes);
+    if (is_write && memory_.write_bytes_ + read_reserve_bytes > memory_.limit_bytes_) return false;
+    needed_bytes = std::max(needed_bytes, std::min(volume.used_bytes, memory_.limit_bytes_ / 4));
   }
   return memory_.used_bytes_ + needed_bytes <= memory_.limit_bytes_;
 }
@@ -108,7 +121,7 @@ bool RequestMemory::Account::try_reserve(uint64_t size_bytes, bool is_write) {
     if (account_bytes >= head->size_bytes || (head->is_overdue && account_bytes >= kSmallAccountBytes)) return false;
   }
   if (!can_reserve(size_bytes, is_write)) return false;
-  set_usage(request_bytes_ + size_bytes, reply_bytes_);
+  add_request(size_bytes, is_write);
   return true;
 }
 
@@ -147,7 +160,7 @@ Task<> RequestMemory::Account::wait_and_reserve(uint64_t size_bytes, bool is_wri
     if (is_next) memory_.evict_stalled_account();
     co_await (is_next ? memory_.released_ : waiter.is_oldest).wait(now + kStallCheckInterval);
   }
-  set_usage(request_bytes_ + size_bytes, reply_bytes_);
+  add_request(size_bytes, is_write);
 }
 
 Task<Result<>> AccountedSocket::send(BufferChain data) {

@@ -5,7 +5,7 @@
 // - After a reservation, its connection holds at most a quarter of what was free. Connections that hold much therefore
 //   always leave memory for those that need less. Only the overdue read of a volume that holds little may take more.
 // - Requests may wait without limit, for a rate limit or a quorum. So one volume leaves a quarter of the limit to the
-//   others, and writes leave a sixteenth, and enough for the largest read. Small accounts are exempt.
+//   others, and all writes leave a sixteenth, and enough for the largest read. Small accounts are exempt.
 // - Only a connection that holds nothing waits, in its volume's FIFO queue. Smaller reservations pass the head, until
 //   that has waited for kMaxBypassTime.
 // - The oldest head restricts other volumes likewise, unless its own volume holds most of the used memory. A volume
@@ -77,6 +77,7 @@ class RequestMemory {
     friend class RequestMemory;
 
     void set_usage(uint64_t request_bytes, uint64_t reply_bytes);
+    void add_request(uint64_t size_bytes, bool is_write);
     void leave_volume();
     bool may_pass(const Waiter& waiter, bool is_write) const {
       return waiter.is_write && !is_write && get_total_bytes() == 0;
@@ -88,6 +89,7 @@ class RequestMemory {
     std::function<void()> evict_;
     uint64_t request_bytes_ = 0;
     uint64_t reply_bytes_ = 0;
+    uint64_t write_bytes_ = 0;  // An upper bound of the writes' part of request_bytes_.
   };
 
   // Exists while a connection waits for its client to send or to accept one slice.
@@ -103,6 +105,9 @@ class RequestMemory {
   // release_free_pages, if set, is called when a peak of the usage has ended.
   RequestMemory(Runtime& runtime, uint64_t limit_bytes, std::function<Task<>(Runtime&)> release_free_pages);
 
+  // Requests that wait for a rate limit may fill a quarter of the limit.
+  bool is_scarce(uint64_t size_bytes) const { return used_bytes_ + size_bytes > limit_bytes_ / 4; }
+
  private:
   bool holds_most_memory(const VolumeShare& volume) const { return 2 * volume.used_bytes > used_bytes_; }
   Waiter* find_oldest_waiter();
@@ -112,6 +117,7 @@ class RequestMemory {
   Runtime& runtime_;
   uint64_t limit_bytes_;
   uint64_t used_bytes_ = 0;
+  uint64_t write_bytes_ = 0;     // The sum over the accounts.
   uint64_t max_used_bytes_ = 0;  // In the current interval of release_pages_after_peaks.
   VolumeShares volumes_;
   IntrusiveList<Waiter> waiters_;  // The heads of the volumes' queues, oldest first.

@@ -248,6 +248,7 @@ Task<Result<>> Connection::receive_requests() {
     const uint64_t transfer_bytes = error ? 0 : get_transfer_bytes(request);
     if (!error) replies_.add_request(request);
     const bool has_payload = request.get_command() == Command::kWrite;
+    if (admission_.should_reserve_limits(session, transfer_bytes)) co_await session.reserve_limits(transfer_bytes);
     if (!try_reserve_capacity(transfer_bytes, has_payload)) co_await reserve_capacity(transfer_bytes, has_payload);
 
     if (error) {
@@ -270,7 +271,8 @@ Task<Result<>> Connection::receive_requests() {
     std::unique_ptr<frontend::AdmissionQueue::Grant> grant;
     if (!session.is_throttled()) {
       frontend::AdmissionQueue& queue = is_write_command(request.get_command()) ? admission_.writes : admission_.reads;
-      grant = queue.make_grant(co_await queue.acquire_permit(memory_, requests_.get_task_count() == 0, transfer_bytes));
+      grant = queue.make_grant(co_await queue.acquire_permit(memory_, requests_.get_task_count() == 0, transfer_bytes),
+                               session);
     }
     if (admission_.pause.is_active()) co_await admission_.pause.wait_until_ended();
     next_request_.reset();

@@ -91,6 +91,8 @@ Task<> IoQueue::run_command(Slot& slot) {
   const ScopeExit release([&] { release_slot(slot); });
   {
     const Semaphore::Permit lock = co_await reservation_lock_.acquire();
+    if (admission_.should_reserve_limits(*session_, slot.command.data_bytes))
+      co_await session_->reserve_limits(slot.command.data_bytes);
     if (!try_reserve_memory(slot.command)) co_await reserve_memory(slot.command);
     slot.start_time = runtime_.now();
     ++started_count_;
@@ -142,7 +144,8 @@ Task<> IoQueue::reserve_memory(Command command) {
 Task<> IoQueue::acquire_grant(Slot& slot, frontend::AdmissionQueue& queue) {
   if (session_->is_throttled()) co_return;
   const Semaphore::Permit lock = co_await admission_lock_.acquire();
-  slot.grant = queue.make_grant(co_await queue.acquire_permit(memory_, started_count_ == 1, slot.command.data_bytes));
+  slot.grant =
+      queue.make_grant(co_await queue.acquire_permit(memory_, started_count_ == 1, slot.command.data_bytes), *session_);
 }
 
 // The host may have learned of a resize on another path.

@@ -1,7 +1,12 @@
 #include "gateway/routing/limited_session.h"
 
+#include <vector>
+
 namespace strew {
 namespace {
+
+// A frontend drops an invalid request after its reservation. A valid one is never this far behind.
+constexpr size_t kMaxEarlyReservationCount = 1024;
 
 class LimitedSession final : public Session {
  public:
@@ -22,6 +27,15 @@ class LimitedSession final : public Session {
   uint64_t get_size_bytes() const override { return session_->get_size_bytes(); }
   Event& get_end_event() override { return session_->get_end_event(); }
   bool is_throttled() const override { return routed_.is_throttled(); }
+  bool has_limits() const override { return routed_.has_limits(); }
+  Task<> reserve_limits(uint64_t size_bytes) override {
+    co_await wait_for_limits(size_bytes);
+    if (reserved_sizes_.size() == kMaxEarlyReservationCount) reserved_sizes_.erase(reserved_sizes_.begin());
+    reserved_sizes_.push_back(size_bytes);
+  }
+  void release_when_throttled(AdmissionPermit& permit) override {
+    if (has_limits()) permits_.push_back(permit);
+  }
 
   Task<Result<BufferChain>> read(uint64_t offset, uint64_t size_bytes) override {
     return apply_limits(session_->read(offset, size_bytes), size_bytes);
@@ -50,18 +64,30 @@ class LimitedSession final : public Session {
  private:
   template <typename T>
   Task<T> apply_limits(Task<T> request, uint64_t size_bytes) {
+    if (const auto reserved = std::ranges::find(reserved_sizes_, size_bytes); reserved != reserved_sizes_.end()) {
+      reserved_sizes_.erase(reserved);
+      return request;
+    }
     return routed_.has_limits() ? run_after_admission(std::move(request), size_bytes) : std::move(request);
   }
 
   template <typename T>
   Task<T> run_after_admission(Task<T> request, uint64_t size_bytes) {
-    co_await routed_.wait_for_admission(size_bytes, meter_);
+    co_await wait_for_limits(size_bytes);
     co_return co_await request;
+  }
+
+  Task<> wait_for_limits(uint64_t size_bytes) {
+    return routed_.wait_for_admission(size_bytes, meter_, [this] {
+      permits_.clear_and_dispose([](AdmissionPermit* released) { released->permit = {}; });
+    });
   }
 
   std::unique_ptr<Session> session_;
   RoutedSession& routed_;
   IoMeter& meter_;
+  std::vector<uint64_t> reserved_sizes_;  // Of the requests that have waited in reserve_limits.
+  IntrusiveList<AdmissionPermit> permits_;
 };
 
 }  // namespace

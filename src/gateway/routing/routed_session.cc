@@ -368,10 +368,13 @@ Task<Result<>> RoutedSession::write_local_after_probe(OwnedVolume& owned, WriteR
   co_return result;
 }
 
-Task<> RoutedSession::wait_for_admission(uint64_t size_bytes, IoMeter& meter) {
+Task<> RoutedSession::wait_for_admission(uint64_t size_bytes, IoMeter& meter, std::function<void()> report_delay) {
   const VolumeId volume{route_->record.id()};
   const TimePoint start_time = runtime_.now();
-  const Semaphore::Permit slots = co_await route_->reservation_slots.acquire(1 + size_bytes / kReservationSlotBytes);
+  const uint64_t slot_count = 1 + size_bytes / kReservationSlotBytes;
+  Semaphore& free_slots = route_->reservation_slots;
+  if (free_slots.has_waiters() || free_slots.get_available() < slot_count) report_delay();
+  const Semaphore::Permit slots = co_await free_slots.acquire(slot_count);
   // A failed reservation releases the whole queue, or each request would wait for the timeouts of all before it.
   if (!has_limits() || route_->reservation_failure_time > start_time) co_return;
   const Result<Duration> delay = co_await route_request<Duration>(
@@ -385,6 +388,7 @@ Task<> RoutedSession::wait_for_admission(uint64_t size_bytes, IoMeter& meter) {
     runtime_.count_event("limits.request_delayed");
     throttled_until_ = runtime_.now() + *delay + kThrottledPeriod;
     meter.record_throttle_delay(volume, *delay);
+    report_delay();
     co_await router_.get_stop_event().wait(runtime_.now() + *delay);
   }
   if (delay) meter.record_admission(volume, runtime_.now() - start_time);

@@ -47,12 +47,13 @@ class RoutedSession final : public Session {
                                                              uint32_t max_extent_count) override;
   Event& get_end_event() override { return end_.event; }
 
-  bool has_limits() const {
+  bool has_limits() const override {
     return route_->local != nullptr ? route_->local->get_limiter().has_limits() : route_->has_limits;
   }
   bool is_throttled() const override { return has_limits() && runtime_.now() < throttled_until_; }
   // Waits until the volume's limits admit a request of size_bytes. meter has a session of the volume.
-  Task<> wait_for_admission(uint64_t size_bytes, IoMeter& meter);
+  // report_delay is called before each wait for the limits.
+  Task<> wait_for_admission(uint64_t size_bytes, IoMeter& meter, std::function<void()> report_delay);
 
  private:
   // Runs attempt(destination, deadline) until it returns anything but kNotOwner.

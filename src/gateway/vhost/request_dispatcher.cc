@@ -73,6 +73,7 @@ Task<> RequestDispatcher::start_request(Virtqueue& ring, uint16_t head, bool is_
     co_return complete_request(ring, head, 0);
   }
   const uint64_t size_bytes = request->get_buffer_bytes();
+  if (admission_.should_reserve_limits(session_, size_bytes)) co_await session_.reserve_limits(size_bytes);
   while (requests_.get_task_count() >= kMaxRequestCount ||
          memory_.get_request_bytes() + size_bytes > kMaxRequestBytes ||
          !memory_.try_reserve(size_bytes, !request->is_read())) {
@@ -85,7 +86,8 @@ Task<> RequestDispatcher::start_request(Virtqueue& ring, uint16_t head, bool is_
   std::unique_ptr<frontend::AdmissionQueue::Grant> grant;
   if (!session_.is_throttled()) {
     frontend::AdmissionQueue& queue = request->is_read() ? admission_.reads : admission_.writes;
-    grant = queue.make_grant(co_await queue.acquire_permit(memory_, requests_.get_task_count() == 0, size_bytes));
+    grant =
+        queue.make_grant(co_await queue.acquire_permit(memory_, requests_.get_task_count() == 0, size_bytes), session_);
   }
   requests_.spawn(execute_request(&ring, head, std::move(*request), std::move(grant)));
 }

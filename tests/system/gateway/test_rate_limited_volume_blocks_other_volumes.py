@@ -1,7 +1,10 @@
 """Requests that wait for one volume's bandwidth limit block no other volume, also after their clients have left."""
 
 import contextlib
+import select
 import time
+
+import nbd
 
 from bench.local_cluster import GIB, KIB, MIB
 from known_defect import assert_promise
@@ -23,3 +26,24 @@ def test_reads_at_a_bandwidth_limit_block_no_other_volume(cluster):
     handle = connect_nbd(other_uri)
     assert_promise(poll_for_reply(handle, handle.aio_pwrite(make_data("other", 256 * KIB), 0), 20),
                    "a write of another volume gets no reply")
+
+
+def test_many_limited_volumes_hold_neither_the_memory_nor_the_permits_of_another(cluster):
+    other_uri = cluster.create_volume("other", 64 * MIB)
+    sockets = []
+    with contextlib.ExitStack() as stack:
+        for index in range(40):
+            volume = cluster.api.post("/v1/volumes", {"name": f"limited{index}", "size_bytes": 64 * MIB,
+                                                      "bandwidth_limit_bytes": MIB})
+            uri = f"{other_uri.rpartition('/')[0]}/{volume['export_name']}"
+            client = stack.enter_context(contextlib.closing(RawNbdClient(uri)))
+            # The first read starts at once, and the limit then delays the second for 32 s.
+            for _ in range(2):
+                client.send_request(READ, 0, 32 * MIB)
+            client.receive_reply()
+            sockets.append(client.socket)
+
+        handle = connect_nbd(other_uri)
+        cookies = [handle.aio_pread(nbd.Buffer(32 * MIB), 0) for _ in range(2)]
+        assert all(poll_for_reply(handle, cookie, 60) for cookie in cookies)
+        assert select.select(sockets, [], [], 0)[0] == [], "the other volume has waited for a limited read"

@@ -362,7 +362,10 @@ class NbdOverloadTest : public NbdTest {
 
 TEST_F(NbdOverloadTest, SimultaneousRequestsOfManyConnectionsWaitAndAllRun) {
   EXPECT_EQ(offer_requests(encode_request(kRead, 0, 512), 20), kBudgetRequestCount);
-  EXPECT_EQ(offer_requests(encode_write(0, std::string(2 * kChargedBytes, 'a')), 20), kBudgetRequestCount / 2);
+  // The volume fills the budget of first requests, and then that of further ones.
+  const std::string large_write = encode_write(0, std::string(2 * kChargedBytes, 'a'));
+  EXPECT_EQ(offer_requests(large_write, kBudgetRequestCount / 2), kBudgetRequestCount / 2);
+  EXPECT_EQ(offer_requests(large_write, 20 - kBudgetRequestCount / 2), kBudgetRequestCount / 2);
   volume.is_running.set();
   simulator.run_for(100ms);
   EXPECT_EQ(volume.started_count, 40);
@@ -377,6 +380,11 @@ TEST_F(NbdOverloadTest, BlockedWritesAndTrimsDelayNoReadOfAnotherConnection) {
 TEST_F(NbdOverloadTest, BlockedDeepQueueDelaysNoRequestAtDepthOne) {
   EXPECT_EQ(offer_requests(encode_request(kRead, 0, 512), 1, 100), 1 + kBudgetRequestCount);
   EXPECT_EQ(offer_requests(encode_request(kRead, 0, 512), 1), 1);
+}
+
+TEST_F(NbdOverloadTest, BlockedDeepQueueDelaysNoLargeRequestAtDepthOne) {
+  EXPECT_EQ(offer_requests(encode_request(kRead, 0, 512), 1, 100), 1 + kBudgetRequestCount);
+  EXPECT_EQ(offer_requests(encode_request(kRead, 0, 2 * kChargedBytes), 1), 1);
 }
 
 TEST_F(NbdOverloadTest, PermitsOfBlockedRequestsExpire) {
