@@ -1,3 +1,4 @@
+#include "protocol/conversions.h"
 #include "protocol/journal_methods.h"
 #include "protocol/membership_methods.h"
 #include "protocol/volume_methods.h"
@@ -91,6 +92,7 @@ TEST_F(JournalTableTest, OpenNeedsEightUpMachinesAndIsIdempotent) {
   for (int index = 0; index < 7; ++index) nodes[index].process->crash();
   simulator.run_for(3s);
   wire::OpenJournalRequest request;
+  *request.mutable_cluster_versions() = to_wire(ClusterVersionInterval());
   request.set_gateway_name("g0");
   request.set_request_id(7);
   EXPECT_THAT(call(kOpenJournal, request), has_error_code(ErrorCode::kTooFewHomes));

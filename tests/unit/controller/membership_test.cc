@@ -1,3 +1,4 @@
+#include "protocol/conversions.h"
 #include "protocol/journal_methods.h"
 #include "protocol/membership_methods.h"
 #include "tests/unit/controller/test_cluster.h"
@@ -131,6 +132,7 @@ TEST_F(MembershipTest, GatewayNameMovesToAnotherAddressOnlyAfterItsHolderHasStop
   start_cluster();
   const ScriptedGateway& holder = start_gateway("g0");
   wire::OpenJournalRequest request;
+  *request.mutable_cluster_versions() = to_wire(ClusterVersionInterval());
   request.set_gateway_name("g0");
   request.set_address("other:1");
   EXPECT_THAT(call(kOpenJournal, request), has_error_code(ErrorCode::kConflict));

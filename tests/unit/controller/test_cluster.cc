@@ -4,6 +4,7 @@
 #include "chunk/map_relay.h"
 #include "protocol/api_methods.h"
 #include "protocol/control_log_methods.h"
+#include "protocol/conversions.h"
 #include "protocol/gateway_methods.h"
 #include "protocol/journal_methods.h"
 #include "protocol/membership_methods.h"
@@ -74,6 +75,7 @@ void ControllerTest::start_cluster(size_t machine_count, size_t disks_per_machin
     ScriptedNode& node = nodes.emplace_back(&simulator.add_process(fmt::format("n{}", index)));
     node.heartbeat.set_machine_name(node.process->name);
     node.heartbeat.set_address(node.process->name + ":1");
+    *node.heartbeat.mutable_cluster_versions() = to_wire(ClusterVersionInterval());
     for (size_t disk_index = 0; disk_index < disks_per_machine; ++disk_index) {
       wire::NodeHeartbeatRequest::Disk& disk = *node.heartbeat.add_disks();
       disk.set_uuid(fmt::format("uuid-{}-{}", index, disk_index));
@@ -133,6 +135,7 @@ Task<> ControllerTest::run_node(ScriptedNode& node) {
 
 ScriptedGateway& ControllerTest::start_gateway(const std::string& name) {
   wire::OpenJournalRequest request;
+  *request.mutable_cluster_versions() = to_wire(ClusterVersionInterval());
   request.set_gateway_name(name);
   request.set_address(name + ":1");
   request.set_nbd_address(name + ":2");
