@@ -20,6 +20,8 @@ Whether the copy was written since the base is decided by a dirty bitmap against
 
 ## Changing nothing
 
+This section describes 0.3.0. [receive-transaction.md](receive-transaction.md) has what replaced its series of commands.
+
 | Option | Why not |
 |---|---|
 | Verify the whole stream in a local file first | The host needs room for terabytes. |

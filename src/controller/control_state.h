@@ -19,6 +19,7 @@
 #include "controller/volumes/deletion_table.h"
 #include "controller/volumes/loss_catalog.h"
 #include "controller/volumes/owner_monitor.h"
+#include "controller/volumes/receive_catalog.h"
 #include "controller/volumes/snapshot_catalog.h"
 #include "controller/volumes/trash.h"
 #include "controller/volumes/unreported_gateways.h"
@@ -70,6 +71,7 @@ struct ControlState {
   SweepRecordTable sweep_records;
   VolumeCatalog catalog;
   SnapshotCatalog snapshots;
+  ReceiveCatalog receives{runtime, catalog, snapshots};
   CredentialCatalog credentials;
   ClientCatalog clients{catalog};
   JournalTable journals;

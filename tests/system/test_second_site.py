@@ -1,17 +1,20 @@
 """`snapshot send` and `receive`, `volume import` and `export`, and the commands of docs/second-site.md."""
 
+import contextlib
 import itertools
+import json
 import os
 import random
 import signal
 import struct
 import subprocess
+import time
 
 import pytest
 
-from bench.local_cluster import BLOCK_BYTES, KIB, MIB, wait_until
+from bench.local_cluster import BLOCK_BYTES, KIB, MIB, open_processes, wait_until
 from manual import read_shell_block, run_shell_block
-from support import assert_refused, run_tool
+from support import assert_refused, connect_nbd, run_in_background, run_tool
 from volume_content import open_volume, read_volume
 from volume_io import write_volume
 
@@ -88,6 +91,41 @@ def prepare_increment(cluster):
     write_randomly(cluster, "source", generator)
     write_volume(cluster, "source", generator.randbytes(2 * MIB), 3 * MIB)
     return take_and_send_snapshot(cluster, "source", "second", "first")
+
+
+@contextlib.contextmanager
+def run_stalled_receiver(cluster, name, stream, *options):
+    """The receiver gets all of the stream except for its last byte."""
+    command = make_command(cluster, "snapshot", "receive", name, *options)
+    with run_in_background(*command, stdin=subprocess.PIPE, stderr=subprocess.PIPE) as receiver:
+        receiver.stdin.write(stream[:-1])
+        receiver.stdin.flush()
+        yield receiver
+
+
+def wait_until_writing(cluster, name):
+    def is_writing():
+        return any(volume["name"].startswith(f"{name}.receiving") and volume["clients"]
+                   for volume in cluster.api.get("/v1/volumes"))
+
+    wait_until(is_writing, f"the receiver of {name} writes")
+
+
+def compute_stream_checksum(data):
+    checksum = 2**64 - 1
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ (0xC96C5795D7870F42 if checksum & 1 else 0)
+    return checksum ^ 2**64 - 1
+
+
+def make_stream_without_extents(**header):
+    payload, covered_bytes, stream = json.dumps(header).encode(), b"STREWSND", b"STREWSND"
+    for frame in (FRAME_FIELDS.pack(1, 1, len(payload)) + payload, FRAME_FIELDS.pack(4, 0, 0)):
+        covered_bytes += frame
+        stream += frame + struct.pack("<Q", compute_stream_checksum(covered_bytes))
+    return stream
 
 
 def test_second_cluster_follows_trims_resizes_and_rollbacks_and_sends_back(start_cluster, tmp_path):
@@ -171,7 +209,7 @@ def test_receiver_that_is_killed_at_each_step_leaves_the_old_or_the_new_content(
         assert names == ["copy", "source"]
         seen_states.add((was_staged, *snapshot_names))
         if snapshot_names == ["first"]:
-            assert content.rstrip(b"\0") == old_content.rstrip(b"\0")
+            assert content == old_content
             continue
         assert snapshot_names == ["first", "second"] and content == new_content
         if result.returncode == 0:
@@ -186,9 +224,9 @@ def test_later_receiver_undoes_and_stops_an_earlier_one(cluster):
     with subprocess.Popen(make_command(cluster, "snapshot", "receive", "copy"), stdin=subprocess.PIPE) as earlier:
         earlier.stdin.write(stream[:-1])
         earlier.stdin.flush()
-        wait_until(lambda: "copy.receiving.new" in list_volume_names(cluster), "the earlier receiver writes")
+        wait_until_writing(cluster, "copy")
         write_volume(cluster, "copy.receiving", b"partial content".ljust(512))
-        cluster.run_command("snapshot", "create", "copy.receiving", "nightly")
+        assert_refused(cluster, "is receiving", "snapshot", "create", "copy.receiving", "nightly")
         receive_stream(cluster, "copy", b"", "--abort")
         assert read_volume(cluster, "copy") == old_content
         write_randomly(cluster, "copy", random.Random(3))
@@ -203,7 +241,7 @@ def test_abort_keeps_a_first_copy_that_completes_meanwhile(cluster, tmp_path):
     write_randomly(cluster, "source", random.Random(6))
     stream, trace_path = take_and_send_snapshot(cluster, "source", "first"), tmp_path / "trace"
     trace_path.touch()
-    # The third call is the ping that follows the lookup of copy.receiving.new.
+    # The third call is the ping that precedes the request to abort.
     abort_command = ["strace", "-o", trace_path, "-e", "inject=sendto:signal=STOP:when=3",
                      *make_command(cluster, "snapshot", "receive", "copy", "--abort")]
     with subprocess.Popen(make_command(cluster, "snapshot", "receive", "copy"), stdin=subprocess.PIPE) as receiver:
@@ -212,13 +250,109 @@ def test_abort_keeps_a_first_copy_that_completes_meanwhile(cluster, tmp_path):
         wait_until(lambda: "copy.receiving.new" in list_volume_names(cluster), "the receiver writes")
         with subprocess.Popen(abort_command, start_new_session=True) as aborter:
             try:
-                wait_until(lambda: "stopped by SIGSTOP" in trace_path.read_text(), "the abort has found the volume")
+                wait_until(lambda: "stopped by SIGSTOP" in trace_path.read_text(), "the abort is about to be sent")
                 receiver.communicate(stream[-1:])
             finally:
                 os.killpg(aborter.pid, signal.SIGCONT)
     assert (receiver.returncode, aborter.returncode) == (0, 0)
     assert list_volume_names(cluster) == ["copy", "source"]
     assert read_volume(cluster, "copy") == read_volume(cluster, "source")
+
+
+def test_increment_that_does_not_identify_its_base_is_refused(cluster):
+    """The controllers of 0.2.0 report no origins."""
+    header = {"snapshot": "second", "origin": "", "size_bytes": MIB, "base_origin": ""}
+    result = try_receive(cluster, "copy", make_stream_without_extents(**header, base="first"))
+    assert result.returncode == 1 and b"does not identify its base" in result.stderr, result.stderr
+    assert list_volume_names(cluster) == []
+    receive_stream(cluster, "copy", make_stream_without_extents(**header, base=""))
+
+
+@pytest.mark.parametrize("suffix", [".receiving", ".receiving.new"])
+def test_receive_leaves_a_volume_that_only_has_its_temporary_name(cluster, suffix):
+    stream = prepare_increment(cluster)
+    full_stream = send_snapshot(cluster, "source", "first")
+    handles = [connect_nbd(cluster.create_volume(name + suffix, MIB)) for name in ("copy", "new")]
+    for name, name_stream, needed_suffix in (("copy", stream, ".receiving"), ("new", full_stream, ".receiving.new")):
+        receive_stream(cluster, name, b"", "--abort")
+        result = try_receive(cluster, name, name_stream)
+        assert (b"needs the name" in result.stderr) if suffix == needed_suffix else result.returncode == 0
+    for handle in handles:
+        handle.pwrite(b"x" * BLOCK_BYTES, 0)
+    assert {"copy" + suffix, "new" + suffix} <= set(list_volume_names(cluster))
+
+
+def test_receive_does_not_fence_a_client_that_connected_in_a_control_outage(cluster):
+    stream, uri = prepare_increment(cluster), cluster.get_uri("copy")
+    cluster.run_command("local", "partition", cluster.directory, "--from", "gateway0",
+                        "--to", ",".join(cluster.get_pids("controller")))
+    handle = connect_nbd(uri)
+    handle.pwrite(b"v" * BLOCK_BYTES, 0)
+    assert b"client" in try_receive(cluster, "copy", stream, "--force").stderr
+    cluster.run_command("local", "heal", cluster.directory)
+    assert handle.pread(BLOCK_BYTES, 0) == b"v" * BLOCK_BYTES and cluster.get_uri("copy", "gateway0") == uri
+
+
+def test_abort_ends_a_receive_that_waits_for_a_paused_gateway(cluster):
+    cluster.create_volume("source", MIB)
+    receive_stream(cluster, "copy", take_and_send_snapshot(cluster, "source", "first"))
+    write_volume(cluster, "source", b"n" * BLOCK_BYTES)
+    stream = take_and_send_snapshot(cluster, "source", "second", "first")
+    with open_processes(["gateway0"], cluster.get_pids) as gateway, contextlib.ExitStack() as stack:
+        gateway.send_signal(signal.SIGSTOP)
+        try:
+            receiver = stack.enter_context(run_stalled_receiver(cluster, "copy", stream, "--force"))
+            time.sleep(1)
+            aborter = stack.enter_context(
+                run_in_background(*make_command(cluster, "snapshot", "receive", "copy", "--abort")))
+            time.sleep(1)
+        finally:
+            gateway.send_signal(signal.SIGCONT)
+        assert aborter.wait() == 0
+        write_volume(cluster, "copy", b"v" * BLOCK_BYTES, BLOCK_BYTES)
+        receiver.communicate(stream[-1:])
+    assert receiver.returncode == 1
+    expected_content = (bytes(BLOCK_BYTES) + b"v" * BLOCK_BYTES).ljust(MIB, b"\0")
+    assert get_state(cluster, "copy") == (["copy", "source"], ["first"], expected_content)
+
+
+def test_undone_growth_is_also_undone_at_a_forwarding_gateway(start_cluster):
+    cluster = start_cluster(gateway_count=2)
+    stream, old_content = prepare_increment(cluster), read_volume(cluster, "copy")
+    with run_stalled_receiver(cluster, "copy", stream, "--gateway", "gateway0"):
+        wait_until_writing(cluster, "copy")
+        assert len(read_volume(cluster, "copy.receiving", "gateway1")) == 8 * MIB
+        receive_stream(cluster, "copy", b"", "--abort")
+    assert read_volume(cluster, "copy", "gateway0") == read_volume(cluster, "copy", "gateway1") == old_content
+
+
+def test_receiver_probes_a_silent_gateway(cluster):
+    """Without keepalive probes, a command that awaits a reply never notices a restart of the gateway's machine."""
+    with run_stalled_receiver(cluster, "copy", prepare_increment(cluster), "--force") as receiver:
+        wait_until_writing(cluster, "copy")
+        port = cluster.get_nbd_addresses()["gateway0"].rsplit(":", 1)[1]
+        wait_until(lambda: any(f"pid={receiver.pid}," in line and "keepalive" in line
+                               for line in run_tool("ss", "-Htnop", f"dport = :{port}").splitlines()),
+                   "the receiver's connection has a keepalive timer", 10)
+
+
+@pytest.mark.parametrize("last_step", ["rename", "write", "snapshot"])
+def test_receive_that_release_0_3_0_left_unfinished_is_undone(cluster, last_step):
+    stream, expected_content = prepare_increment(cluster), read_volume(cluster, "copy")
+    origin = cluster.api.get("/v1/snapshots/source/second")["origin"]
+    cluster.run_command("volume", "rename", "copy", "copy.receiving")
+    if last_step != "rename":
+        cluster.api.post("/v1/snapshots/copy.receiving", {"name": "before-receive", "origin": f"undo:{origin}"})
+        cluster.create_volume("copy.receiving.new", 8 * MIB)
+        write_volume(cluster, "copy.receiving", b"n" * BLOCK_BYTES)
+    if last_step == "snapshot":
+        cluster.api.post("/v1/snapshots/copy.receiving", {"name": "second", "origin": origin})
+        expected_content = read_volume(cluster, "copy.receiving")
+    wait_until(lambda: not cluster.api.get("/v1/volumes/copy.receiving")["clients"], "the volume has no clients")
+    assert cluster.query_object("snapshot", "receive", "copy", "--abort")["was_interrupted"]
+    snapshot_names = ["first", "second"] if last_step == "snapshot" else ["first"]
+    assert get_state(cluster, "copy") == (["copy", "source"], snapshot_names, expected_content)
+    receive_stream(cluster, "copy", stream)
 
 
 @pytest.mark.parametrize("transport", ["tcp", "tls"])

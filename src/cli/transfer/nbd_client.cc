@@ -1,6 +1,9 @@
 #include "cli/transfer/nbd_client.h"
 
 #include <libnbd.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <deque>
@@ -10,6 +13,11 @@ namespace strew {
 namespace {
 
 constexpr uint32_t kDirtyFlag = 1;
+// A client that only awaits replies sends nothing, so only keepalive probes find a machine that has lost power.
+constexpr int kKeepaliveIntervalSeconds = 5;
+constexpr int kPeerTimeoutMs = 60'000;
+// For a gateway that is paused, while its kernel answers the probes. A request may wait long for an I/O limit.
+constexpr Duration kSilenceTimeout = 10min;
 
 // The sizes and flags of a block status reply, by context.
 using StatusReply = std::map<std::string, std::deque<std::pair<uint32_t, uint32_t>>>;
@@ -17,6 +25,27 @@ using StatusReply = std::map<std::string, std::deque<std::pair<uint32_t, uint32_
 std::unexpected<Error> make_nbd_error() {
   const char* message = nbd_get_error();
   return make_error(ErrorCode::kUnavailable, "{}", message != nullptr ? message : "the NBD connection failed");
+}
+
+// A unix socket refuses the options of TCP, and needs none.
+void enable_keepalive(int socket) {
+  const auto set_option = [&](int level, int option, int value) {
+    setsockopt(socket, level, option, &value, sizeof(value));
+  };
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, kPeerTimeoutMs);
+}
+
+// Waits for the next progress of the connection. After a timeout, libnbd can no longer use the buffer of any command.
+Result<> poll_connection(nbd_handle* handle) {
+  const int event_count = nbd_poll(handle, kSilenceTimeout / 1ms);
+  if (event_count < 0) return make_nbd_error();
+  if (event_count > 0) return {};
+  shutdown(nbd_aio_get_fd(handle), SHUT_RDWR);
+  while (nbd_aio_in_flight(handle) > 0 && nbd_poll(handle, 0) > 0) continue;
+  return make_error(ErrorCode::kTimeout, "the gateway has not answered for {} s", to_seconds(kSilenceTimeout));
 }
 
 // NOLINTNEXTLINE(readability-non-const-parameter): libnbd defines the signature.
@@ -31,7 +60,9 @@ int collect_status(void* reply, const char* context, uint64_t /*offset*/, uint32
 
 // Without a disconnect request, the volume would keep a client that may return.
 void NbdClient::Closer::operator()(nbd_handle* handle) const {
-  nbd_shutdown(handle, 0);
+  if (nbd_aio_in_flight(handle) == 0 && nbd_aio_disconnect(handle, 0) == 0) {
+    while (nbd_aio_is_closed(handle) == 0 && nbd_aio_is_dead(handle) == 0 && poll_connection(handle)) continue;
+  }
   nbd_close(handle);
 }
 
@@ -44,9 +75,15 @@ Result<NbdClient> NbdClient::connect(const std::string& uri, const std::string& 
   if (handle == nullptr || nbd_set_uri_allow_local_file(handle, true) < 0 ||
       nbd_add_meta_context(handle, LIBNBD_CONTEXT_BASE_ALLOCATION) < 0 ||
       (!base_name.empty() && nbd_add_meta_context(handle, dirty_context) < 0) ||
-      nbd_connect_uri(handle, uri.c_str()) < 0) {
+      nbd_aio_connect_uri(handle, uri.c_str()) < 0) {
     return make_nbd_error();
   }
+  // Each address of a host name gets another socket.
+  for (enable_keepalive(nbd_aio_get_fd(handle)); nbd_aio_is_connecting(handle) == 1;
+       enable_keepalive(nbd_aio_get_fd(handle))) {
+    RETURN_IF_ERROR(poll_connection(handle));
+  }
+  if (nbd_aio_is_ready(handle) != 1) return make_nbd_error();
   if (!base_name.empty() && nbd_can_meta_context(handle, dirty_context) != 1)
     return make_error(ErrorCode::kInvalidArgument, "{} is not an older snapshot of the same volume", base_name);
   return client;
@@ -58,8 +95,8 @@ Result<uint64_t> NbdClient::list_runs(uint64_t offset, std::vector<Run>& runs) {
   StatusReply reply;
   const uint64_t count = std::min(get_size_bytes() - offset, kMaxTrimmedExtentBytes);
   const uint64_t end_offset = offset + count;
-  if (nbd_block_status(handle_.get(), count, offset, {.callback = collect_status, .user_data = &reply}, 0) < 0)
-    return make_nbd_error();
+  const nbd_extent_callback collector{.callback = collect_status, .user_data = &reply};
+  RETURN_IF_ERROR(wait_for_commands({nbd_aio_block_status(handle_.get(), count, offset, collector, {}, 0)}));
   auto& allocations = reply[LIBNBD_CONTEXT_BASE_ALLOCATION];
   auto& changes = reply[dirty_context_];
   const bool has_base = !dirty_context_.empty();
@@ -108,9 +145,7 @@ Result<> NbdClient::read_extents(const ExtentSink& sink) {
 Result<> NbdClient::wait_for_commands(const std::vector<int64_t>& cookies) {
   Result<> result;
   if (!cookies.empty() && cookies.back() < 0) result = make_nbd_error();
-  while (nbd_aio_in_flight(handle_.get()) > 0) {
-    if (nbd_poll(handle_.get(), -1) < 0) return make_nbd_error();
-  }
+  while (nbd_aio_in_flight(handle_.get()) > 0) RETURN_IF_ERROR(poll_connection(handle_.get()));
   for (const int64_t cookie : cookies) {
     if (result && nbd_aio_command_completed(handle_.get(), cookie) != 1) result = make_nbd_error();
   }

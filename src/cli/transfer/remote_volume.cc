@@ -3,7 +3,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <thread>
+#include <algorithm>
 
 #include "cli/access_commands.h"
 #include "protocol/volume_credential.h"
@@ -22,6 +22,12 @@ Result<RemoteVolume> RemoteVolume::create(Site& site, const std::string& name, u
   return RemoteVolume(site, std::move(description));
 }
 
+Result<std::optional<RemoteVolume>> RemoteVolume::find_optional(Site& site, const std::string& name) {
+  Result<RemoteVolume> volume = find(site, name);
+  if (has_error(volume, ErrorCode::kNotFound)) return std::nullopt;
+  return volume;
+}
+
 Result<Json> RemoteVolume::call(const std::string& method, std::string_view collection, const std::string& suffix,
                                 const Json& body) {
   return site_->api.call(method, fmt::format("/v1/{}/{}{}", collection, get_text(description_, "export_name"), suffix),
@@ -33,27 +39,8 @@ Result<> RemoteVolume::update(Result<Json> description) {
   return {};
 }
 
-Result<> RemoteVolume::check_unused() {
-  constexpr Duration kReportTimeout = 5s;
-  constexpr Duration kPollInterval = 100ms;
-  ASSIGN_OR_RETURN(const Json reply, call("GET", "attachments"));
-  if (!get_field(reply, "attachments").empty())
-    return make_error(ErrorCode::kConflict, "volume {} has attached hosts: detach them", get_name());
-  for (const auto deadline = std::chrono::steady_clock::now() + kReportTimeout;;) {
-    RETURN_IF_ERROR(update(call("GET", "volumes")));
-    if (get_field(description_, "clients").empty()) return {};
-    if (std::chrono::steady_clock::now() >= deadline)
-      return make_error(ErrorCode::kConflict, "volume {} has clients: stop them, or fence it", get_name());
-    std::this_thread::sleep_for(kPollInterval);
-  }
-}
-
 Result<> RemoteVolume::rename(const std::string& new_name) {
   return update(call("POST", "volumes", "/rename", {{"name", new_name}}));
-}
-
-Result<> RemoteVolume::resize(uint64_t size_bytes) {
-  return update(call("PATCH", "volumes", "", {{"size_bytes", size_bytes}}));
 }
 
 Result<> RemoteVolume::fence() { return update(call("POST", "volumes", "/fence", Json::object())); }
@@ -70,8 +57,8 @@ Result<Json> RemoteVolume::get_snapshot(const std::string& name) {
   return call("GET", "snapshots", '/' + name);
 }
 
-Result<> RemoteVolume::create_snapshot(const std::string& name, const std::string& origin) {
-  RETURN_IF_ERROR(call("POST", "snapshots", "", {{"name", name}, {"origin", origin}}));
+Result<> RemoteVolume::create_snapshot(const std::string& name) {
+  RETURN_IF_ERROR(call("POST", "snapshots", "", {{"name", name}}));
   return {};
 }
 
@@ -108,6 +95,12 @@ Result<std::string> RemoteVolume::get_uri(const std::string& snapshot_name) {
 Result<NbdClient> RemoteVolume::connect(const std::string& snapshot_name, const std::string& base_name) {
   ASSIGN_OR_RETURN(const std::string uri, get_uri(snapshot_name));
   return NbdClient::connect(uri, base_name);
+}
+
+const Json* find_snapshot_by(const Json& snapshots, const char* field_name, const std::string& value) {
+  const auto match =
+      std::ranges::find(snapshots, value, [&](const Json& entry) { return get_text(entry, field_name); });
+  return match == snapshots.end() ? nullptr : &*match;
 }
 
 }  // namespace strew

@@ -19,22 +19,25 @@ class RemoteVolume {
     ApiClient api{config};
   };
 
+  // description is a volume in a reply of the API.
+  RemoteVolume(Site& site, Json description) : site_(&site), description_(std::move(description)) {}
+
   static Result<RemoteVolume> find(Site& site, const std::string& name);
+  static Result<std::optional<RemoteVolume>> find_optional(Site& site, const std::string& name);
   static Result<RemoteVolume> create(Site& site, const std::string& name, uint64_t size_bytes);
 
+  const Json& get_description() const { return description_; }
+  std::string get_export_name() const { return get_text(description_, "export_name"); }
   std::string get_name() const { return get_text(description_, "name"); }
   uint64_t get_size_bytes() const { return get_count(description_, "size_bytes"); }
 
-  // Clients that may be reconnecting and attached hosts count too. It waits for the reports of recent disconnects.
-  Result<> check_unused();
   Result<> rename(const std::string& new_name);
-  Result<> resize(uint64_t size_bytes);
   Result<> fence();
   Result<> remove(bool is_permanent);
 
   Result<Json> list_snapshots();
   Result<Json> get_snapshot(const std::string& name);
-  Result<> create_snapshot(const std::string& name, const std::string& origin = "");
+  Result<> create_snapshot(const std::string& name);
   Result<> delete_snapshot(const std::string& name);
   // It also fences the volume, and this object follows the new export name.
   Result<> roll_back(const std::string& snapshot_name);
@@ -44,8 +47,6 @@ class RemoteVolume {
   Result<NbdClient> connect(const std::string& snapshot_name = "", const std::string& base_name = "");
 
  private:
-  RemoteVolume(Site& site, Json description) : site_(&site), description_(std::move(description)) {}
-
   Result<Json> call(const std::string& method, std::string_view collection, const std::string& suffix = "",
                     const Json& body = nullptr);
   Result<> update(Result<Json> description);
@@ -54,5 +55,8 @@ class RemoteVolume {
   Json description_;
   std::vector<FileDescriptor> key_files_;
 };
+
+// Returns null if no element of snapshots has this value in the field.
+const Json* find_snapshot_by(const Json& snapshots, const char* field_name, const std::string& value);
 
 }  // namespace strew

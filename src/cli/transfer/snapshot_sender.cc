@@ -20,6 +20,11 @@ Result<> send_snapshot(const Config& config, const TransferOptions& options) {
                         options.base_name, get_text(base, "origin")};
   };
   ASSIGN_OR_RETURN(const StreamHeader header, make_header());
+  if (!header.base_name.empty() && header.base_origin.empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "the controllers report no origin of snapshot {}: upgrade them, or send without --from",
+                      header.base_name);
+  }
   ASSIGN_OR_RETURN(NbdClient client, volume.connect(options.snapshot_name, options.base_name));
   // The connection has resolved both names again.
   ASSIGN_OR_RETURN(const StreamHeader current, make_header());

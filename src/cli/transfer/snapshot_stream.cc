@@ -106,6 +106,11 @@ Result<StreamHeader> SnapshotStreamReader::read_header() {
                       kStreamVersion);
   const Json fields = Json::parse(frame.data, nullptr, /*allow_exceptions=*/false);
   volume_size_bytes_ = get_count(fields, "size_bytes");
+  if (get_text(fields, "base").empty() != get_text(fields, "base_origin").empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the stream is incremental, and does not identify its base: upgrade the source's controllers, or "
+                      "send without --from");
+  }
   return StreamHeader{get_text(fields, "snapshot"), get_text(fields, "origin"), volume_size_bytes_,
                       get_text(fields, "base"), get_text(fields, "base_origin")};
 }

@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "controller/http/receive_api.h"
 #include "controller/http/tenant_api.h"
 #include "protocol/volume_name.h"
 
@@ -15,7 +16,7 @@ constexpr std::array<std::string_view, 3> kRoles = {"read", kVolumesRole, kAdmin
 // A route that is not listed here needs the admin role.
 bool concerns_volumes(std::string_view path) {
   constexpr auto kCollections = std::to_array<std::string_view>(
-      {"/v1/volumes", "/v1/snapshots", "/v1/credentials", "/v1/attachments", "/v1/trash"});
+      {"/v1/volumes", "/v1/snapshots", "/v1/credentials", "/v1/attachments", "/v1/trash", "/v1/receives"});
   return std::ranges::any_of(kCollections, [&](std::string_view collection) {
     return path.starts_with(collection) && (path.size() == collection.size() || path[collection.size()] == '/');
   });
@@ -117,7 +118,12 @@ stored::AuditEntry make_audit_entry(const ControlState& state, const Command& co
   entry.set_method(request.method());
   entry.set_path(redact_secrets(request.path()));
   if (!command.get_body().empty()) entry.set_body(redact_secrets(serialize(command.get_body())));
-  for (const auto* volume : command.list_volumes()) entry.add_volumes(strip_export_suffix(volume->get_record().name()));
+  for (const auto* volume : command.list_volumes()) {
+    entry.add_volumes(volume->is_receiving() ? volume->durable.receive().volume_name()
+                                             : strip_export_suffix(volume->get_record().name()));
+  }
+  if (command.get_route().pattern == kReceiveAbortPattern)
+    entry.add_volumes(redact_secrets(command.get_parameters().name));
   if (!concerns_volumes(request.path())) return entry;
   if (request.path().starts_with("/v1/trash/")) {
     const std::string entry_name = request.path().substr(std::string_view("/v1/trash/").size());

@@ -88,10 +88,10 @@ Task<Result<>> prepare_deletion(ControlState& state, Command& command, bool is_f
     if (state.runtime.now() < deadline) continue;
     state.runtime.count_event("client_flag.owner_not_reached");
     if (!is_forced) {
+      const bool is_deletion = command.get_request().method() == "DELETE";
       co_return make_error(ErrorCode::kBusy,
-                           "volume {} may have a client that only its gateway knows of ({}): repeat the command, or "
-                           "use --force",
-                           volume->get_record().name(), fetched.error().message);
+                           "volume {} may have a client that only its gateway knows of ({}): repeat the command{}",
+                           volume->get_record().name(), fetched.error().message, is_deletion ? ", or use --force" : "");
     }
     state.catalog.retire_name(volume->get_record().name());
     co_return {};

@@ -1,4 +1,4 @@
-// The checks that no client uses a volume, which precede its rollback or deletion.
+// The checks that no client uses a volume, which precede its rollback or deletion, or a receive.
 //
 // Invariant: a client whose handshake has ended is in the catalog, or its volume has the flag of
 // gateway/ownership/client_flags.h. The catalog has the flag of each detached volume.
@@ -22,7 +22,8 @@ Result<> check_recorded_clients(const ControlState& state, const VolumeCatalog::
 Task<Result<>> check_no_clients(const ControlState& state, VolumeId id, IgnoredClients ignored = {});
 
 // Adds the owner's flag to the catalog. Unless is_forced, it then fails if the volume has a client, or if the owner has
-// not answered. The caller must delete the volume before its next suspension: the owner may admit clients after that.
+// not answered. The caller must delete or fence the volume before its next suspension: the owner may admit clients
+// after that.
 Task<Result<>> prepare_deletion(ControlState& state, Command& command, bool is_forced);
 
 }  // namespace strew::api

@@ -6,6 +6,7 @@
 #include <absl/strings/str_split.h>
 
 #include "controller/http/access_api.h"
+#include "controller/http/receive_api.h"
 #include "protocol/control_epoch.h"
 #include "protocol/volume_name.h"
 
@@ -78,6 +79,7 @@ Result<Command> Command::parse(ControlState& state, const wire::ApiRequest& requ
     return make_error(ErrorCode::kInvalidArgument, "the request's binding is not a CommandBinding");
   }
   RETURN_IF_ERROR(command.check_visibility());
+  if (!command.is_applied()) RETURN_IF_ERROR(check_receives_allow(command));
   return command;
 }
 
@@ -137,6 +139,7 @@ Result<> Command::add_target(const std::string& name) {
   stored::CommandTarget& target = *binding_.add_targets();
   target.set_volume(volume->get_record().id());
   target.set_rollback_count(volume->get_record().rollback_count());
+  target.set_abort_count(volume->durable.abort_count());
   if (!parameters_.snapshot) return {};
   ASSIGN_OR_RETURN(const auto* snapshot, SnapshotCatalog::find_snapshot(*volume, *parameters_.snapshot));
   target.set_snapshot_id(snapshot->request_id());
@@ -190,6 +193,12 @@ std::vector<std::string> Command::list_object_keys() const {
   }
   if (route_.pattern.starts_with("/v1/tenants")) return {"tenant/" + get_name_field(body_).value_or(parameters_.name)};
   if (const Result<std::string> name = get_name_field(body_)) keys.push_back("name/" + *name);
+  if (route_.pattern == kReceiveAbortPattern) {
+    // A tenant must not delay the requests for a volume that it does not see.
+    const VolumeCatalog::Volume* volume = state_.catalog.find_receiving_volume(parameters_.name);
+    if (volume == nullptr) volume = state_.catalog.find_volume(parameters_.name).value_or(nullptr);
+    if (volume == nullptr || volume->is_visible_to(get_caller_tenant())) keys.push_back("name/" + parameters_.name);
+  }
   if (route_.scope == Scope::kLosses) keys.emplace_back("losses");
   if (route_.scope == Scope::kMembership) keys.push_back(fmt::format("machine/{}", find_machine_id(state_, *this)));
   if (route_.pattern.starts_with(kRackPathPrefix)) {
@@ -229,6 +238,7 @@ std::vector<std::string> Command::list_snapshot_keys() const {
 
 // A new snapshot undoes no other request, and a renewal repeats its capture, so frequent requests would starve it.
 std::vector<std::string> Command::list_conflict_keys() const {
+  if (route_.pattern == kReceiveCommitPattern) return {};  // The record of the receive orders it.
   return route_.pattern == "/v1/snapshots/VOLUME" ? list_snapshot_keys() : list_object_keys();
 }
 
@@ -254,6 +264,7 @@ bool Command::is_applied(Step step) const {
 
 Result<> Command::check_binding() {
   RETURN_IF_ERROR(check_visibility());
+  RETURN_IF_ERROR(check_receives_allow(*this));
   if (!is_bound()) return {};
   is_binding_stale_ = binding_.term() != state_.store.get_term() ||
                       state_.runtime.now().time_since_epoch() / 1ns > binding_.expiry_ns() ||

@@ -44,7 +44,7 @@ struct PathParameters {
 
 class Command {
  public:
-  // A forced rollback has both steps, and other requests only the first.
+  // A forced rollback and the start and abort of a receive have both steps, and other requests only the first.
   enum class Step : uint8_t { kMain, kFence };
 
   // Validates the body, and resolves the path unless the request has a binding.
@@ -52,6 +52,7 @@ class Command {
                                PathParameters parameters);
 
   const wire::ApiRequest& get_request() const { return request_; }
+  const CommandRoute& get_route() const { return route_; }
   const std::string& get_caller_tenant() const { return request_.sender().tenant(); }
   const Json& get_body() const { return body_; }
   const PathParameters& get_parameters() const { return parameters_; }
@@ -68,7 +69,7 @@ class Command {
   // Returns the serialized binding, with a new sequence number and expiry.
   Result<std::string> renew_binding();
   bool is_applied(Step step = Step::kMain) const;
-  // Fails if the binding is stale, or the caller no longer sees its volumes.
+  // Fails if the binding is stale, if the caller no longer sees its volumes, or if a receive excludes the request.
   Result<> check_binding();
   // A refusal tells the client about the state too, so it makes earlier bindings stale as a change does.
   void record_refusal(const Error& error);

@@ -12,6 +12,7 @@
 #include "controller/http/loss_api.h"
 #include "controller/http/maintenance_api.h"
 #include "controller/http/membership_api.h"
+#include "controller/http/receive_api.h"
 #include "controller/http/snapshot_api.h"
 #include "controller/http/tenant_api.h"
 #include "controller/http/trash_api.h"
@@ -88,6 +89,14 @@ const std::vector<CommandRoute>& get_command_routes() {
       {"DELETE", "/v1/snapshots/VOLUME/SNAPSHOT", {}, kVolume, handle_snapshot_deletion},
       {"POST", "/v1/snapshots/VOLUME/SNAPSHOT/rollback", {"force"}, kVolume, handle_rollback_request},
       {"POST", "/v1/snapshots/VOLUME/SNAPSHOT/clones", {"name", "tenant"}, kNone, handle_clone_request},
+      {"POST", "/v1/receives", {"id", "name", "snapshot", "origin", "size_bytes"}, kNone, handle_full_receive_start},
+      {"POST",
+       "/v1/receives/VOLUME",
+       {"id", "name", "snapshot", "origin", "size_bytes", "base_origin"},
+       kVolume,
+       handle_incremental_receive_start},
+      {"POST", kReceiveCommitPattern, {"id"}, kVolume, handle_receive_commit},
+      {"DELETE", kReceiveAbortPattern, {"id"}, kNone, handle_receive_abort},
       {"POST", "/v1/credentials/VOLUME", {"only_if_none"}, kVolume, handle_credential_issue},
       {"DELETE", "/v1/credentials/VOLUME", {"username"}, kVolume, handle_credential_revocation},
       {"POST",
@@ -138,13 +147,15 @@ Task<Result<wire::ApiResponse>> handle_command(ControlState& state, const wire::
     CO_ASSIGN_OR_RETURN(*response.mutable_binding(), command.renew_binding());
     co_return response;
   }
-  // Command::parse has checked the visibility, so only a stale binding fails here.
+  // Command::parse has checked the visibility and the receives, so only a stale binding fails here.
   if (command.is_applied() || command.check_binding()) {
     const Result<Json> body = co_await match.first->handler(state, command);
     // Another attempt at this request has deleted the object while this one was suspended.
     if (auto reply = has_error(body, ErrorCode::kNotFound) ? find_stored_reply() : std::nullopt) {
       co_return co_await repeat_reply(state, request.request_id(), std::move(*reply));
     }
+    // A receive may have started after the request took effect. The reply would reveal the receiver's export name.
+    if (body && body->contains("export_name")) CO_RETURN_IF_ERROR(check_receives_allow(command));
     if (body) response.set_json(serialize(*body));
     if (!body) command.record_refusal(body.error());
     if (!body && !command.is_binding_stale()) co_return std::unexpected(body.error());

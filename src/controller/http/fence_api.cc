@@ -54,6 +54,8 @@ Task<Result<>> fence_at_former_owner(ControlState& state, JournalId id, const wi
   co_return std::unexpected(sent.error());
 }
 
+}  // namespace
+
 Task<Result<>> confirm_fence(ControlState& state, VolumeId id) {
   CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
   const TimePoint deadline = state.runtime.now() + kOwnerConfirmationTimeout;
@@ -71,8 +73,6 @@ Task<Result<>> confirm_fence(ControlState& state, VolumeId id) {
   co_await notify_forwarders(state, make_fence_request(volume->get_record()));
   co_return {};
 }
-
-}  // namespace
 
 Result<std::string> find_owner_address(const ControlState& state, const Volume& volume) {
   const JournalId id{volume.get_record().journal()};

@@ -17,10 +17,6 @@ namespace {
 
 using Volume = VolumeCatalog::Volume;
 
-// A request that has waited this long for a gateway returns kBusy, and the HTTP server repeats it.
-constexpr Duration kOwnerTimeout = 2500ms;
-constexpr size_t kMaxOriginBytes = 128;
-
 // Without the deleted clones.
 std::set<std::string> list_clone_names(const ControlState& state, const Volume& volume,
                                        const stored::Snapshot& snapshot) {
@@ -30,13 +26,6 @@ std::set<std::string> list_clone_names(const ControlState& state, const Volume& 
       names.insert(clone->get_record().name());
   }
   return names;
-}
-
-// Two snapshots with the same origin have the same content, in any cluster.
-std::string get_origin(const Volume& volume, const stored::Snapshot& snapshot) {
-  if (!snapshot.origin().empty()) return snapshot.origin();
-  return fmt::format("{}-{}-{:x}-{}", volume.get_id(), snapshot.created_unix_seconds(), snapshot.request_id(),
-                     snapshot.name());
 }
 
 Result<std::string> get_origin_field(const Json& body) {
@@ -51,7 +40,7 @@ Json describe_snapshot(const ControlState& state, const Volume& volume, const st
           {"name", snapshot.name()},
           {"export_name", volume.get_record().export_name() + kSnapshotSeparator +
                               add_snapshot_suffix(snapshot.name(), snapshot.request_id())},
-          {"origin", get_origin(volume, snapshot)},
+          {"origin", SnapshotCatalog::get_origin(volume, snapshot)},
           {"created_unix_seconds", snapshot.created_unix_seconds()},
           {"size_bytes", snapshot.size_bytes()},
           {"live_bytes", snapshot.live_bytes()},
@@ -65,19 +54,6 @@ Json list_snapshots(const ControlState& state, const Volume& volume) {
     snapshots.push_back(describe_snapshot(state, volume, snapshot));
   }
   return snapshots;
-}
-
-// Fails if another attempt is futile or too late.
-Task<Result<>> wait_for_next_capture(const ControlState& state, const Command& command, Error error,
-                                     TimePoint deadline) {
-  const bool is_full = error.code == ErrorCode::kNoSpace;
-  if (is_full || state.runtime.now() >= deadline) {
-    co_return make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kBusy,
-                         "the snapshot of volume {} did not finish: {}", *command.get_parameters().volume,
-                         error.message);
-  }
-  co_await sleep_for(kOwnerRetryDelay);
-  co_return {};
 }
 
 Json describe_with_clones(const ControlState& state, const Volume& volume, const stored::Snapshot& snapshot) {
@@ -183,7 +159,20 @@ Task<Result<>> check_group_has_no_clients(const ControlState& state, const Comma
   co_return get_first_error(co_await await_all(std::move(checks)));
 }
 
-// Fails if another attempt at the rollback is futile or too late.
+}  // namespace
+
+Task<Result<>> wait_for_next_capture(const ControlState& state, const Command& command, Error error,
+                                     TimePoint deadline) {
+  const bool is_full = error.code == ErrorCode::kNoSpace;
+  if (is_full || state.runtime.now() >= deadline) {
+    co_return make_error(is_full ? ErrorCode::kNoSpace : ErrorCode::kBusy,
+                         "the snapshot of volume {} did not finish: {}", *command.get_parameters().volume,
+                         error.message);
+  }
+  co_await sleep_for(kOwnerRetryDelay);
+  co_return {};
+}
+
 Task<Result<>> request_release(ControlState& state, VolumeId id, TimePoint deadline) {
   CO_ASSIGN_OR_RETURN(const Volume* volume, find_volume_by_id(state, id));
   if (volume->get_record().journal() == 0) co_return {};
@@ -194,8 +183,6 @@ Task<Result<>> request_release(ControlState& state, VolumeId id, TimePoint deadl
   co_return make_error(is_refused ? ErrorCode::kConflict : ErrorCode::kBusy, "volume {} was not rolled back: {}", name,
                        requested ? "its gateway has not finished storing it" : requested.error().message);
 }
-
-}  // namespace
 
 Task<Result<>> request_handoff(ControlState& state, const Volume& volume) {
   CO_ASSIGN_OR_RETURN(const std::string address, find_owner_address(state, volume));

@@ -6,7 +6,15 @@
 namespace strew::api {
 
 inline constexpr std::string_view kSnapshotPathPrefix = "/v1/snapshots/";
+// A request that has waited this long for a gateway returns kBusy, and the HTTP server repeats it.
+inline constexpr Duration kOwnerTimeout = 2500ms;
+inline constexpr size_t kMaxOriginBytes = 128;
 
+// Fails if another attempt at the capture is futile or too late.
+Task<Result<>> wait_for_next_capture(const ControlState& state, const Command& command, Error error,
+                                     TimePoint deadline);
+// Fails if another attempt at the rollback is futile or too late.
+Task<Result<>> request_release(ControlState& state, VolumeId id, TimePoint deadline);
 // Asks the volume's owner to release it, unless that has requests of its own clients for it.
 Task<Result<>> request_handoff(ControlState& state, const VolumeCatalog::Volume& volume);
 

@@ -42,6 +42,7 @@ Json describe_with_clients(const ControlState& state, const VolumeCatalog::Volum
                       {"is_io_current", clients.list_unreported_gateways(volume).empty()}};
   description.update(describe_limits(record.limits()));
   description["clients"] = ClientCatalog::list_clients(volume);
+  if (volume.is_receiving()) description["receive_id"] = volume.durable.receive().id();
   description.update(describe_lineage(state, volume));
   description.update(clients.describe_clients(VolumeId{record.id()}));
   description["reads"].update({{"request_count", volume.traffic.read_count()},
@@ -54,11 +55,6 @@ Json describe_with_clients(const ControlState& state, const VolumeCatalog::Volum
   return description;
 }
 
-Result<uint64_t> get_size_field(const Json& body) {
-  if (body.value("size_bytes", Json()).is_number_unsigned()) return body.at("size_bytes").get<uint64_t>();
-  return make_error(ErrorCode::kInvalidArgument, "size_bytes must be a positive integer");
-}
-
 Result<> change_volume(ControlState& state, const Json& body, const wire::VolumeRecord& record) {
   ASSIGN_OR_RETURN(const auto limits, parse_limits(body, record.limits()));
   if (!limits || body.contains("size_bytes")) {
@@ -69,6 +65,11 @@ Result<> change_volume(ControlState& state, const Json& body, const wire::Volume
 }
 
 }  // namespace
+
+Result<uint64_t> get_size_field(const Json& body) {
+  if (body.value("size_bytes", Json()).is_number_unsigned()) return body.at("size_bytes").get<uint64_t>();
+  return make_error(ErrorCode::kInvalidArgument, "size_bytes must be a positive integer");
+}
 
 Json describe_volume(const ControlState& state, const VolumeCatalog::Volume& volume) {
   return describe_with_clients(state, volume, ClientReports(state, volume.get_id()));
@@ -149,6 +150,21 @@ Task<Result<Json>> handle_volume_change(ControlState& state, Command& command) {
   co_return description;
 }
 
+std::string record_deletion(ControlState& state, const Command& command, const VolumeCatalog::Volume& volume,
+                            bool is_permanent) {
+  wire::VolumeRecord record = volume.get_record();  // The deletion may erase the volume.
+  state.trash.delete_volume(volume, is_permanent, command.get_request().unix_seconds());
+  const VolumeCatalog::Volume* deleted = state.catalog.find_volume(VolumeId{record.id()});
+  if (deleted != nullptr && !record.credential_ids().empty()) state.credentials.revoke_credentials(*deleted, {});
+  if (record.journal() != 0) {
+    const auto& journals = state.journals.get_journals();
+    const auto journal = journals.find(JournalId{record.journal()});
+    const JournalId recoverer{journal != journals.end() ? journal->second.record.recoverer() : 0};
+    state.deletions.add_deletion(command.get_request().request_id(), std::move(record), recoverer);
+  }
+  return deleted != nullptr && deleted->is_in_trash() ? deleted->get_record().name() : "";
+}
+
 Task<Result<Json>> handle_volume_deletion(ControlState& state, Command& command) {
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(command.get_body(), "force"));
   CO_ASSIGN_OR_RETURN(const std::optional<bool> permanent, get_boolean_field(command.get_body(), "permanent"));
@@ -157,15 +173,7 @@ Task<Result<Json>> handle_volume_deletion(ControlState& state, Command& command)
   const wire::VolumeRecord record = volume->get_record();
   const auto delete_volume = [&]() -> Result<Json> {
     Json description = describe_volume(state, *volume);
-    state.trash.delete_volume(*volume, permanent == true, command.get_request().unix_seconds());
-    const VolumeCatalog::Volume* deleted = state.catalog.find_volume(command.get_volume_id());
-    description["trash_entry"] = deleted != nullptr && deleted->is_in_trash() ? deleted->get_record().name() : "";
-    if (deleted != nullptr && !record.credential_ids().empty()) state.credentials.revoke_credentials(*deleted, {});
-    if (record.journal() == 0) return description;
-    const auto& journals = state.journals.get_journals();
-    const auto journal = journals.find(JournalId{record.journal()});
-    const JournalId recoverer{journal != journals.end() ? journal->second.record.recoverer() : 0};
-    state.deletions.add_deletion(command.get_request().request_id(), record, recoverer);
+    description["trash_entry"] = record_deletion(state, command, *volume, permanent == true);
     return description;
   };
   CO_ASSIGN_OR_RETURN(Json description, command.apply_deletion(delete_volume));

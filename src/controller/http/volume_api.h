@@ -7,6 +7,7 @@ namespace strew::api {
 
 inline constexpr std::string_view kVolumePathPrefix = "/v1/volumes/";
 
+Result<uint64_t> get_size_field(const Json& body);
 Json describe_volume(const ControlState& state, const VolumeCatalog::Volume& volume);
 // Returns one page of GET /v1/volumes. It yields to other requests. The pages together list every selected volume that
 // keeps its name throughout.
@@ -18,6 +19,9 @@ Task<wire::ApiResponse> serialize_volume_page(const ControlState& state, std::ve
 Result<Json> describe_created_volume(const ControlState& state, const Command& command);
 // request.path() starts with kVolumePathPrefix.
 Result<Json> handle_volume_query(const ControlState& state, const wire::ApiRequest& request);
+// Deletes the volume within command.apply. Returns the name of its entry in the trash, or an empty string.
+std::string record_deletion(ControlState& state, const Command& command, const VolumeCatalog::Volume& volume,
+                            bool is_permanent);
 
 Task<Result<Json>> handle_volume_creation(ControlState& state, Command& command);
 Task<Result<Json>> handle_volume_change(ControlState& state, Command& command);

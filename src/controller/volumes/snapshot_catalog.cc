@@ -36,6 +36,12 @@ Result<const stored::Snapshot*> SnapshotCatalog::find_snapshot(const VolumeCatal
   return make_error(ErrorCode::kNotFound, "volume {} has no snapshot {}", volume.get_record().name(), quote_name(name));
 }
 
+std::string SnapshotCatalog::get_origin(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot) {
+  if (!snapshot.origin().empty()) return snapshot.origin();
+  return fmt::format("{}-{}-{:x}-{}", volume.get_id(), snapshot.created_unix_seconds(), snapshot.request_id(),
+                     snapshot.name());
+}
+
 Result<> SnapshotCatalog::check_new_snapshot(const VolumeCatalog::Volume& volume, const std::string& name) {
   RETURN_IF_ERROR(validate_name("snapshot", name));
   if (find_snapshot(volume, name)) {

@@ -31,6 +31,8 @@ class SnapshotCatalog {
   }
   // The pointers are valid until the volume next changes.
   static Result<const stored::Snapshot*> find_snapshot(const VolumeCatalog::Volume& volume, const std::string& name);
+  // Two snapshots with the same origin have the same content, in any cluster.
+  static std::string get_origin(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot);
   // Checks the name and the number of snapshots.
   static Result<> check_new_snapshot(const VolumeCatalog::Volume& volume, const std::string& name);
 

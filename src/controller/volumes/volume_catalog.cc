@@ -135,6 +135,18 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::create_volume(const std::str
   return add_volume(std::move(durable));
 }
 
+Result<const VolumeCatalog::Volume*> VolumeCatalog::create_scratch_volume(const std::string& name,
+                                                                          const stored::Receive& receive,
+                                                                          const std::string& tenant) {
+  RETURN_IF_ERROR(check_new_name(receive.volume_name()));
+  stored::Volume durable;
+  durable.set_tenant(tenant);
+  durable.mutable_record()->set_name(name);
+  durable.mutable_record()->set_size_bytes(receive.size_bytes());
+  *durable.mutable_receive() = receive;
+  return add_volume(std::move(durable));
+}
+
 Result<const VolumeCatalog::Volume*> VolumeCatalog::create_clone(const std::string& name, const Volume& parent,
                                                                  const stored::Snapshot& snapshot, uint64_t request_id,
                                                                  const std::string& tenant) {
@@ -159,8 +171,15 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::create_clone(const std::stri
   return clone;
 }
 
+const VolumeCatalog::Volume* VolumeCatalog::find_receiving_volume(const std::string& name) const {
+  const auto found = receiving_ids_by_name_.find(name);
+  return found == receiving_ids_by_name_.end() ? nullptr : &volumes_.at(found->second);
+}
+
 Result<> VolumeCatalog::check_new_name(const std::string& name) const {
   RETURN_IF_ERROR(validate_name("volume", name));
+  if (find_receiving_volume(name) != nullptr)
+    return make_error(ErrorCode::kAlreadyExists, "volume {} already exists, and is receiving a snapshot", name);
   if (find_volume(name)) return make_error(ErrorCode::kAlreadyExists, "volume {} already exists", quote_name(name));
   return {};
 }
@@ -190,18 +209,28 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::add_volume(stored::Volume du
   return &volume;
 }
 
-Result<> VolumeCatalog::grow_volume(const std::string& name, uint64_t size_bytes) {
+Result<> VolumeCatalog::check_growth(const Volume& volume, uint64_t size_bytes) const {
   RETURN_IF_ERROR(validate_size(size_bytes));
-  ASSIGN_OR_RETURN(const Volume* found, find_volume(name));
-  if (size_bytes < found->get_record().size_bytes()) {
-    return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes", quote_name(name),
-                      found->get_record().size_bytes(), size_bytes);
+  const wire::VolumeRecord& record = volume.get_record();
+  if (size_bytes < record.size_bytes()) {
+    return make_error(ErrorCode::kInvalidArgument, "volume {} cannot shrink from {} to {} bytes",
+                      quote_name(record.name()), record.size_bytes(), size_bytes);
   }
-  RETURN_IF_ERROR(tenants_.check_quota(found->durable.tenant(), 0, size_bytes - found->get_record().size_bytes()));
-  tenants_.remove_volume(found->durable);
-  change_settings(found->get_id(), [&](wire::VolumeRecord& record) { record.set_size_bytes(size_bytes); });
-  tenants_.add_volume(found->durable);
+  return tenants_.check_quota(volume.durable.tenant(), 0, size_bytes - record.size_bytes());
+}
+
+Result<> VolumeCatalog::grow_volume(const std::string& name, uint64_t size_bytes) {
+  ASSIGN_OR_RETURN(const Volume* volume, find_volume(name));
+  RETURN_IF_ERROR(check_growth(*volume, size_bytes));
+  set_volume_size(*volume, size_bytes);
   return {};
+}
+
+void VolumeCatalog::set_volume_size(const Volume& volume, uint64_t size_bytes) {
+  STREW_CHECK(size_bytes >= volume.get_record().size_bytes() || volume.get_record().journal() == 0);
+  tenants_.remove_volume(volume.durable);
+  change_settings(volume.get_id(), [&](wire::VolumeRecord& record) { record.set_size_bytes(size_bytes); });
+  tenants_.add_volume(volume.durable);
 }
 
 Result<> VolumeCatalog::assign_volume(const Volume& volume, const std::string& tenant) {
@@ -326,6 +355,21 @@ void VolumeCatalog::change_volume(VolumeId id, absl::FunctionRef<void(stored::Vo
   Volume& volume = volumes_.at(id);
   change(volume.durable);
   save_volume(volume);
+}
+
+void VolumeCatalog::change_receive(VolumeId id, const std::optional<stored::Receive>& receive) {
+  Volume& volume = volumes_.at(id);
+  remove_from_indexes(volume);
+  volume.durable.clear_receive();
+  if (receive) *volume.durable.mutable_receive() = *receive;
+  add_to_indexes(volume);
+  save_volume(volume);
+}
+
+void VolumeCatalog::defer_staging(VolumeId id, absl::FunctionRef<void()> changes) {
+  STREW_CHECK(std::exchange(deferred_id_, id) == VolumeId{});
+  changes();
+  deferred_id_ = {};
 }
 
 void VolumeCatalog::change_clients(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change) {
@@ -476,6 +520,8 @@ void VolumeCatalog::add_to_indexes(const Volume& volume) {
   const VolumeId id{record.id()};
   STREW_CHECK(volume.is_deleted() == is_deleted(record));
   (volume.is_deleted() ? deleted_ids_by_name_ : ids_by_name_)[record.name()] = id;
+  if (volume.is_receiving())
+    STREW_CHECK(receiving_ids_by_name_.emplace(volume.durable.receive().volume_name(), id).second);
   tenants_.add_volume(volume.durable);
   if (volume.is_in_trash()) STREW_CHECK(trash_.emplace(volume.durable.fence_cursor(), id).second);
   if (volume.durable.parent_volume() != 0) clones_[get_parent_key(volume)].insert(id);
@@ -490,6 +536,7 @@ void VolumeCatalog::remove_from_indexes(const Volume& volume) {
   const wire::VolumeRecord& record = volume.get_record();
   const VolumeId id{record.id()};
   (volume.is_deleted() ? deleted_ids_by_name_ : ids_by_name_).erase(record.name());
+  if (volume.is_receiving()) receiving_ids_by_name_.erase(volume.durable.receive().volume_name());
   tenants_.remove_volume(volume.durable);
   if (volume.is_in_trash()) trash_.erase(volume.durable.fence_cursor());
   if (const auto clones = clones_.find(get_parent_key(volume)); clones != clones_.end()) {
@@ -509,6 +556,7 @@ void VolumeCatalog::record_change(VolumeId id) {
 }
 
 void VolumeCatalog::save_volume(const Volume& volume) {
+  if (volume.get_id() == deferred_id_) return;
   store_.stage_put(make_numbered_key(kVolumeKeyPrefix, volume.get_record().id()), volume.durable);
   attachments_.forget_volume(volume.get_id());
 }

@@ -48,6 +48,7 @@ class VolumeCatalog {
     const wire::VolumeRecord& get_record() const { return durable.record(); }
     bool is_deleted() const { return durable.has_deletion(); }
     bool is_in_trash() const { return is_deleted() && !durable.deletion().is_purged(); }
+    bool is_receiving() const { return durable.has_receive() && !is_deleted(); }
     // An empty tenant stands for a caller that sees all volumes.
     bool is_visible_to(const std::string& tenant) const { return tenant.empty() || tenant == durable.tenant(); }
   };
@@ -79,14 +80,23 @@ class VolumeCatalog {
   const std::map<uint64_t, VolumeId>& get_trash() const { return trash_; }
   uint32_t get_last_volume_id() const { return counter_.last_volume(); }
 
+  // Returns the volume of the unfinished receive that has reserved name, or null.
+  const Volume* find_receiving_volume(const std::string& name) const;
+
   Result<> check_new_name(const std::string& name) const;
   Result<const Volume*> create_volume(const std::string& name, uint64_t size_bytes, uint64_t request_id,
                                       const std::string& tenant);
+  // Creates the volume of a receive that has no base.
+  Result<const Volume*> create_scratch_volume(const std::string& name, const stored::Receive& receive,
+                                              const std::string& tenant);
   Result<const Volume*> create_clone(const std::string& name, const Volume& parent, const stored::Snapshot& snapshot,
                                      uint64_t request_id, const std::string& tenant);
   // tenant may be empty.
   Result<> assign_volume(const Volume& volume, const std::string& tenant);
+  Result<> check_growth(const Volume& volume, uint64_t size_bytes) const;
   Result<> grow_volume(const std::string& name, uint64_t size_bytes);
+  // A smaller size_bytes requires a detached volume whose root has no block beyond it.
+  void set_volume_size(const Volume& volume, uint64_t size_bytes);
   Result<> set_limits(const std::string& name, const wire::VolumeLimits& limits);
   // Changes the export name and forgets the clients and the attached hosts.
   void fence_volume(const Volume& volume);
@@ -114,6 +124,11 @@ class VolumeCatalog {
   void retire_name(const std::string& name);
   // Applies a change to an existing volume that leaves its name, parent, journal and root as they are.
   void change_volume(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
+  // Replaces or removes the record of the volume's unfinished receive.
+  void change_receive(VolumeId id, const std::optional<stored::Receive>& receive);
+  // Calls changes without staging the volume's record. The caller's next change of the volume, which follows without a
+  // suspension, stages them all as one value, so they commit together whatever the record's size.
+  void defer_staging(VolumeId id, absl::FunctionRef<void()> changes);
   // As change_volume, for a change to its clients alone.
   void change_clients(VolumeId id, absl::FunctionRef<void(stored::Volume&)> change);
   // As change_volume, and makes the volume's owner read its record again.
@@ -181,6 +196,8 @@ class VolumeCatalog {
   TenantTable tenants_{store_};
   std::map<std::string, VolumeId> ids_by_name_;
   std::map<std::string, VolumeId> deleted_ids_by_name_;
+  std::map<std::string, VolumeId> receiving_ids_by_name_;  // By the reserved name.
+  VolumeId deferred_id_{};
   std::map<uint64_t, VolumeId> trash_;
   std::map<JournalId, std::set<VolumeId>> ids_by_journal_;  // No set is empty.
   std::map<SnapshotKey, std::set<VolumeId>> clones_;        // No set is empty.

@@ -28,7 +28,8 @@ class AttachedSubsystem final : public Subsystem {
   // A fence changes the export name, so no session opens after it.
   Task<Result<std::unique_ptr<Session>>> open_session() override { return client_.open_session(identity_.export_name); }
   uint64_t get_size_bytes() override {
-    size_bytes_ = std::max(size_bytes_, router_.get_known_size_bytes(VolumeId{identity_.credential.volume}));
+    const VolumeId id{identity_.credential.volume};
+    size_bytes_ = std::max(size_bytes_, router_.get_known_size_bytes(id, identity_.attachment.fence_count()));
     return size_bytes_;
   }
   Task<bool> refresh_size() override {

@@ -456,7 +456,8 @@ Task<Result<Message<wire::ForwardResponse>>> RoutedSession::forward_query(const 
   if (reply) route_->has_limits = reply->body.has_limits();
   if (reply) route_->waits_without_limit = reply->body.waits_without_limit();
   if (reply) route_->tag_generation = reply->body.tag_generation();
-  if (reply) route_->size_bytes = std::max(route_->size_bytes, reply->body.volume_size_bytes());
+  if (reply && end_.fence_count >= route_->size_fence_count)
+    route_->size_bytes = std::max(route_->size_bytes, reply->body.volume_size_bytes());
   co_return reply;
 }
 

@@ -66,6 +66,8 @@ void VolumeRouter::update_route_limits(const wire::VolumeRecord& record) {
   if (entry == routes_.end() || record.settings_revision() < entry->second->limits_revision) return;
   Route& route = *entry->second;
   route.limits_revision = record.settings_revision();
+  if (record.fence_count() > route.size_fence_count) route.size_bytes = 0;
+  route.size_fence_count = std::max(route.size_fence_count, record.fence_count());
   route.size_bytes = std::max(route.size_bytes, record.size_bytes());
   // The limits of a closed volume are outdated, and would override these.
   if (route.local != nullptr && route.local->is_closed()) route.local = nullptr;
@@ -152,10 +154,10 @@ Task<VolumeLocation> VolumeRouter::locate_without_controller(wire::LocateVolumeR
   co_return std::nullopt;
 }
 
-uint64_t VolumeRouter::get_known_size_bytes(VolumeId id) const {
+uint64_t VolumeRouter::get_known_size_bytes(VolumeId id, uint32_t fence_count) const {
   if (const auto owned = owner_ != nullptr ? owner_->find_volume(id) : nullptr) return owned->get_record().size_bytes();
   const auto entry = routes_.find(id);
-  return entry == routes_.end() ? 0 : entry->second->size_bytes;
+  return entry == routes_.end() || entry->second->size_fence_count < fence_count ? 0 : entry->second->size_bytes;
 }
 
 Task<std::optional<uint64_t>> VolumeRouter::fetch_volume_size(std::string export_name) {
@@ -223,7 +225,8 @@ Task<Result<std::unique_ptr<Session>>> VolumeRouter::open_session(std::string ex
   route->last_use_time = services_.runtime.now();
   update_route_limits(record);
   record.clear_root();
-  record.set_size_bytes(std::max(record.size_bytes(), route->record.size_bytes()));
+  if (record.fence_count() == route->size_fence_count)
+    record.set_size_bytes(std::max(record.size_bytes(), route->size_bytes));
   if (record.fence_count() >= route->record.fence_count()) route->record = record;
   end_fenced_sessions(VolumeId{record.id()}, record.fence_count());
   auto session = std::make_unique<RoutedSession>(*this, route, record, export_name == record.name());

@@ -34,7 +34,8 @@ struct Route {
   bool waits_without_limit = false;  // As last known.
   uint64_t limits_revision = 0;      // The latest settings_revision that update_route_limits has applied.
   uint32_t tag_generation = 0;       // As of the last reply of a remote owner.
-  uint64_t size_bytes = 0;           // The largest that the owner or a controller has reported.
+  uint64_t size_bytes = 0;           // The largest that the owner or a controller has reported since that fence.
+  uint32_t size_fence_count = 0;     // A volume shrinks only with a fence, when a receive is undone.
   // Bounds the requests that hold a start time, so that gateways share the rate and new limits soon apply to the queue.
   Semaphore reservation_slots{16};
   TimePoint reservation_failure_time;
@@ -70,8 +71,8 @@ class VolumeRouter final : public SessionProvider {
   Task<VolumeLocation> locate_without_controller(wire::LocateVolumeRequest request);
   void set_thread_lookup(VolumeLookup lookup) { locate_in_threads_ = std::move(lookup); }
 
-  // Returns the largest size that this gateway has learned, or 0.
-  uint64_t get_known_size_bytes(VolumeId id) const;
+  // Returns the largest size that this gateway has learned since the fence of fence_count, or 0.
+  uint64_t get_known_size_bytes(VolumeId id, uint32_t fence_count) const;
   // Returns the export's current size, from a controller or else from the volume's owner.
   Task<std::optional<uint64_t>> fetch_volume_size(std::string export_name);
 

@@ -68,7 +68,7 @@ ControllerTest::~ControllerTest() {
 }
 
 void ControllerTest::start_cluster(size_t machine_count, size_t disks_per_machine) {
-  for (size_t index = 0; index < controller_settings.controller_addresses.size(); ++index) {
+  for (size_t index = controllers.size(); index < controller_settings.controller_addresses.size(); ++index) {
     start_controller(controllers.emplace_back(&simulator.add_process(fmt::format("c{}", index))));
   }
   for (size_t index = 0; index < machine_count; ++index) {
