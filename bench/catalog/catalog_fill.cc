@@ -30,7 +30,7 @@ Task<Result<>> fill_catalog(Runtime& runtime, std::string path) {
   DiskIo io(runtime, std::move(device), settings.scheduler, [](const Error&) {});
   SuperblockStore superblock(io);
   Catalog catalog(io, superblock, settings);
-  CO_RETURN_IF_ERROR(co_await superblock.open(false));
+  CO_RETURN_IF_ERROR(co_await superblock.format(false));
   CO_RETURN_IF_ERROR(co_await catalog.open());
   for (uint32_t index = 0; index < kFragmentsPerDisk; ++index) {
     const Chunk chunk{make_filled_chunk_id(index), kMaxChunkBlocks};

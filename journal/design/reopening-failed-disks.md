@@ -25,7 +25,7 @@ The node reads the superblock before each attempt, so a dead device costs one re
 A dying disk whose errors come and go rejoins up to 5 times, and each time the rest of its rebuild is cancelled until it fails again. The memory of a failed `Disk` is not freed, because
 requests and other threads may still refer to it. That is the other reason for the limit.
 
-A disk whose first superblock read fails, at the node's start or in a reopening, has no known identity and is not tried again.
+A disk whose first superblock read fails, at the node's start or in a reopening, has no known identity. It is [tried again by its path](../bugs/failed-disk-under-a-new-path-stopped-heartbeats.md).
 
 ## Tests
 

@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kOpenGracePeriod = 1s;
 constexpr Duration kFirstOpenRetryDelay = 100ms;
 constexpr Duration kOpenRetryDelay = 2s;
+constexpr Duration kClosePollInterval = 100ms;
+// A registered disk that is open in another process updates its superblock within this many generation intervals.
+constexpr int kObservedGenerationCount = 2;
 
 }  // namespace
 
@@ -23,23 +26,32 @@ Disk::Stores::Stores(Disk& disk, std::unique_ptr<Device> device)
       lanes(io, catalog, disk.settings_) {}
 
 Disk::Disk(Runtime& runtime, std::string path, const DiskSettings& settings, ForeignDataPolicy foreign_data_policy,
-           std::function<void(Disk&)> on_change, std::shared_ptr<Semaphore> maintenance_lock, uint32_t reopen_count)
+           std::function<void(Disk&)> on_change, std::shared_ptr<Semaphore> maintenance_lock,
+           AdmissionCheck check_admission)
     : runtime_(runtime),
       path_(std::move(path)),
       settings_(settings),
       foreign_data_policy_(foreign_data_policy),
       on_change_(std::move(on_change)),
       maintenance_lock_(std::move(maintenance_lock)),
-      reopen_count_(reopen_count),
+      check_admission_(std::move(check_admission)),
       scope_(runtime) {}
 
+// Nothing refers to the stores of a disk without an identity, so they can be replaced.
 Task<> Disk::run(size_t disk_index) {
-  stores_.emplace(*this, co_await open_device());
-  failure_.clear();
-  Result<> result = co_await open_stores(disk_index);
-  if (result) result = co_await monitor_device();
-  stores_->io.fail(result.error());
-  co_await stores_->io.close();
+  while (true) {
+    std::unique_ptr<Device> device = co_await open_device();
+    if (!stores_) clear_failure();
+    is_admitted_ = false;
+    stores_.emplace(*this, std::move(device));
+    Result<> result = co_await identify_device();
+    if (result) result = co_await open_stores(disk_index);
+    if (result) result = co_await monitor_device();
+    stores_->io.fail(result.error());
+    co_await stores_->io.close();
+    if (has_identity_ || !has_device_error_) co_return;
+    co_await sleep_for(kReopenInterval);
+  }
 }
 
 Task<std::unique_ptr<Device>> Disk::open_device() {
@@ -52,20 +64,65 @@ Task<std::unique_ptr<Device>> Disk::open_device() {
   }
 }
 
-Task<Result<>> Disk::open_stores(size_t disk_index) {
-  const TimePoint start_time = runtime_.now();
-  Result<> opened = co_await stores_->superblock.open(foreign_data_policy_ == ForeignDataPolicy::kFormat);
-  if (has_error(opened, ErrorCode::kConflict) && foreign_data_policy_ == ForeignDataPolicy::kSuggestForce) {
-    opened.error().message += ", or start the node with --force";
+Task<Result<>> Disk::identify_device() {
+  CO_ASSIGN_OR_RETURN(const bool has_superblock, co_await stores_->superblock.load());
+  if (!has_superblock) CO_RETURN_IF_ERROR(co_await format_device());
+  CO_ASSIGN_OR_RETURN(Admission admission, check_admission_(*this, stores_->superblock.get()));
+  is_admitted_ = true;
+  clear_failure();
+  for (const Disk* predecessor : admission.predecessors) {
+    reopen_count_ = std::max(reopen_count_, predecessor->reopen_count_ + 1);
   }
-  CO_RETURN_IF_ERROR(opened);
+  CO_RETURN_IF_ERROR(co_await wait_for_exclusive_use(std::move(admission)));
   has_identity_ = true;
   start_generation_ = stores_->superblock.get().generation;
-  if (stores_->superblock.get().is_erased != 0) {
+  if (stores_->superblock.get().is_erased == 0) co_return {};
+  co_return make_error(ErrorCode::kConflict,
+                       "the disk was removed and erased: delete its --disk argument, or write zeros to its first 128 "
+                       "KiB to use it again");
+}
+
+Task<Result<>> Disk::format_device() {
+  // An operator may be erasing a failed device.
+  if (!failure_.empty()) {
     co_return make_error(ErrorCode::kConflict,
-                         "the disk was removed and erased: delete its --disk argument, or write zeros to its first 128 "
-                         "KiB to use it again");
+                         "the device works again, but has no superblock; to use it, run `strew disk add`");
   }
+  Result<> formatted = co_await stores_->superblock.format(foreign_data_policy_ == ForeignDataPolicy::kFormat);
+  if (has_error(formatted, ErrorCode::kConflict) && foreign_data_policy_ == ForeignDataPolicy::kSuggestForce) {
+    formatted.error().message += ", or start the node with --force";
+  }
+  co_return formatted;
+}
+
+// A device's lock covers neither a second path to the same storage nor another machine.
+Task<Result<>> Disk::wait_for_exclusive_use(Admission admission) {
+  const Superblock& superblock = stores_->superblock.get();
+  while (!has_io_failed() && std::ranges::any_of(admission.predecessors, &Disk::has_open_device)) {
+    co_await sleep_for(kClosePollInterval);
+  }
+  if (!admission.predecessors.empty()) CO_RETURN_IF_ERROR(co_await stores_->superblock.reload());
+  // An update that failed may have been written.
+  const auto is_last_writer = [&](const Disk* predecessor) {
+    const Superblock* known = predecessor->find_admitted_superblock();
+    return predecessor->is_registered_ && superblock.update_count <= known->update_count + 1;
+  };
+  const bool was_registered = std::ranges::any_of(admission.predecessors, &Disk::is_registered_);
+  if (superblock.disk_id == DiskId{} || !(admission.is_new_device || was_registered) ||
+      std::ranges::any_of(admission.predecessors, is_last_writer)) {
+    co_return stores_->io.get_status();
+  }
+  const uint64_t update_count = superblock.update_count;
+  co_await sleep_for(kObservedGenerationCount * settings_.generation_interval);
+  CO_RETURN_IF_ERROR(co_await stores_->superblock.reload());
+  if (superblock.update_count <= update_count) co_return {};
+  co_return make_error(ErrorCode::kConflict, "disk {} is in use: another process updates its superblock",
+                       superblock.disk_id);
+}
+
+Task<Result<>> Disk::open_stores(size_t disk_index) {
+  const TimePoint start_time = runtime_.now();
+  CO_RETURN_IF_ERROR(co_await stores_->superblock.repair_copies());
   CO_RETURN_IF_ERROR(co_await stores_->catalog.open(disk_index));
   CO_RETURN_IF_ERROR(co_await stores_->control_log.open());
   CO_RETURN_IF_ERROR(co_await stores_->lanes.open(path_));
@@ -165,24 +222,26 @@ void Disk::resume_cached_registration() {
 }
 
 void Disk::report_failure(const Error& error) {
-  failure_ = error.message;
   has_device_error_ = error.code == ErrorCode::kIo;
+  if (std::exchange(failure_, error.message) == error.message) return;
   runtime_.count_event("disk.failed");
   runtime_.get_logger().error("disk_failed path={} cause={:?}", path_, failure_);
   on_change_(*this);
 }
 
+void Disk::clear_failure() {
+  failure_.clear();
+  has_device_error_ = false;
+}
+
 void Disk::refuse(const std::string& reason) {
-  has_identity_ = false;
+  has_identity_ = has_device_error_ = false;
   stores_->io.fail({ErrorCode::kConflict, reason});
 }
 
 void Disk::retire() {
-  if (stores_) {
-    refuse("the disk was removed or replaced");
-  } else {
-    scope_.cancel_all();
-  }
+  if (stores_) refuse("the disk was removed or replaced");
+  if (!has_open_device()) scope_.cancel_all();
 }
 
 Result<> Disk::check_open() const {

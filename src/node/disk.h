@@ -1,6 +1,8 @@
 // The life cycle of one disk: opening, registration, probing and failure.
 //
 // Invariants:
+// - Nothing is written to a device with a superblock before that superblock is admitted, and before every earlier Disk
+//   with its UUID has closed its device.
 // - The disk is registered only when the controller's answer, with any new incarnation, is durable on it.
 // - Until then it takes writes only with a cached registration, which has every lane fence that it has confirmed.
 // - A Disk that was opened and then failed stays failed, and its device is closed. DiskSet may replace it by a new one.
@@ -10,6 +12,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "node/control_log/control_log_store.h"
 #include "node/fragments/fragment_store.h"
@@ -23,9 +26,21 @@ enum class ForeignDataPolicy : uint8_t { kRefuse, kSuggestForce, kFormat };
 
 class Disk {
  public:
-  // Starts to open the device. on_change is called when the disk has opened, registered or failed.
-  Disk(Runtime& runtime, std::string path, const DiskSettings& settings, ForeignDataPolicy foreign_data_policy,
-       std::function<void(Disk&)> on_change, std::shared_ptr<Semaphore> maintenance_lock, uint32_t reopen_count = 0);
+  // The conditions on which a Disk may use the device whose superblock it has read.
+  struct Admission {
+    std::vector<const Disk*> predecessors;  // The earlier Disks with the UUID. All have failed.
+    bool is_new_device;                     // An operator has just added it.
+  };
+  using AdmissionCheck = std::function<Result<Admission>(const Disk&, const Superblock&)>;
+
+  // A device that has failed is read again at this interval.
+  static constexpr Duration kReopenInterval = 5s;
+
+  // on_change is called when the disk has opened, registered or failed.
+  Disk(
+      Runtime& runtime, std::string path, const DiskSettings& settings, ForeignDataPolicy foreign_data_policy,
+      std::function<void(Disk&)> on_change, std::shared_ptr<Semaphore> maintenance_lock,
+      AdmissionCheck check_admission = [](const Disk&, const Superblock&) { return Admission{}; });
   // disk_index is its position among the disks of the node.
   void start(size_t disk_index = 0) { scope_.spawn(run(disk_index)); }
 
@@ -37,6 +52,7 @@ class Disk {
   bool is_opening() const { return !is_open_ && failure_.empty(); }
   // Whether it has failed by an error of the device as a whole, and not by damage to its content.
   bool has_device_error() const { return has_device_error_; }
+  bool has_open_device() const { return stores_ && !stores_->io.is_closed(); }
   // The number of earlier Disks that this start of the node has had for the same disk.
   uint32_t get_reopen_count() const { return reopen_count_; }
   // Fails the disk and hides its identity, because it does not belong here.
@@ -53,6 +69,8 @@ class Disk {
 
   // Null unless the superblock was read and the disk was not refused.
   const Superblock* find_superblock() const { return has_identity_ ? &stores_->superblock.get() : nullptr; }
+  // Null unless the superblock was admitted. It stays after a refusal.
+  const Superblock* find_admitted_superblock() const { return is_admitted_ ? &stores_->superblock.get() : nullptr; }
   // The highest that is stored or was received. Precondition: find_superblock() is not null.
   uint64_t get_control_version() const {
     return std::max(find_superblock()->control_version, assignment_.control_version);
@@ -103,12 +121,16 @@ class Disk {
 
   Task<> run(size_t disk_index);
   Task<std::unique_ptr<Device>> open_device();
+  Task<Result<>> identify_device();
+  Task<Result<>> format_device();
+  Task<Result<>> wait_for_exclusive_use(Admission admission);
   Task<Result<>> open_stores(size_t disk_index);
   Task<Result<>> monitor_device();
   bool has_unstored_assignment() const;
   Task<Result<>> advance_generation();
   void publish_writable_identity();
   void report_failure(const Error& error);
+  void clear_failure();
 
   Runtime& runtime_;
   std::string path_;
@@ -116,10 +138,12 @@ class Disk {
   ForeignDataPolicy foreign_data_policy_;
   std::function<void(Disk&)> on_change_;
   std::shared_ptr<Semaphore> maintenance_lock_;
-  uint32_t reopen_count_;
+  AdmissionCheck check_admission_;
+  uint32_t reopen_count_ = 0;
   std::optional<Stores> stores_;
   std::string failure_;
   bool has_device_error_ = false;
+  bool is_admitted_ = false;
   bool has_identity_ = false;
   bool is_open_ = false;
   bool is_registered_ = false;

@@ -1,14 +1,13 @@
 #include "node/disk_set.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/scope_exit.h"
 
 namespace strew {
 namespace {
 
-// The first check of a failed device comes after this time, doubled for each earlier reopening.
-constexpr Duration kReopenInterval = 5s;
 // A device that keeps failing is given up. Each failed Disk also keeps its memory.
 constexpr uint32_t kMaxReopenCount = 5;
 
@@ -19,19 +18,56 @@ DiskSet::DiskSet(Runtime& runtime, const NodeSettings& settings) : runtime_(runt
   for (const std::string& path : settings.disk_paths) add_disk(path, policy);
 }
 
-std::unique_ptr<Disk> DiskSet::make_disk(const std::string& path, ForeignDataPolicy policy, uint32_t reopen_count) {
+std::unique_ptr<Disk> DiskSet::make_disk(const std::string& path, ForeignDataPolicy policy, bool is_new_device) {
   return std::make_unique<Disk>(runtime_, path, settings_.disk, policy, std::bind_front(&DiskSet::handle_change, this),
-                                maintenance_lock_, reopen_count);
+                                maintenance_lock_, std::bind_front(&DiskSet::admit_disk, this, is_new_device));
 }
 
-Disk& DiskSet::add_disk(const std::string& path, ForeignDataPolicy policy) {
-  return *disks_.emplace_back(make_disk(path, policy, 0));
+Disk& DiskSet::add_disk(const std::string& path, ForeignDataPolicy policy, bool is_new_device) {
+  return *disks_.emplace_back(make_disk(path, policy, is_new_device));
+}
+
+Result<Disk::Admission> DiskSet::admit_disk(bool is_new_device, const Disk& disk, const Superblock& superblock) {
+  if (!cluster_id_.empty() && superblock.cluster_id_size != 0 && superblock.get_cluster_id() != cluster_id_) {
+    return make_error(ErrorCode::kConflict, "the disk belongs to another cluster");
+  }
+  if (superblock.is_erased == 0 && removed_uuids_.contains(to_string_view(superblock.uuid))) {
+    return make_error(ErrorCode::kConflict, "the disk was removed; erase it to use it again");
+  }
+  const auto has_same_uuid = [&](const std::unique_ptr<Disk>& other) {
+    const Superblock* admitted = other->find_admitted_superblock();
+    return admitted != nullptr && admitted->uuid == superblock.uuid;
+  };
+  const auto holder = std::ranges::find_if(disks_, [&](const auto& other) {
+    return has_same_uuid(other) && (other->find_superblock() != nullptr || !other->has_io_failed());
+  });
+  if (holder != disks_.end()) RETURN_IF_ERROR(displace_disk(**holder, disk.get_path(), superblock));
+  Disk::Admission admission{.is_new_device = is_new_device};
+  for (const auto* disks : {&disks_, &retired_disks_}) {
+    for (const auto& other : *disks | std::views::filter(has_same_uuid)) {
+      STREW_CHECK(other->has_io_failed());
+      admission.predecessors.push_back(other.get());
+    }
+  }
+  return admission;
+}
+
+// The superblock, which was read at path, has the UUID of holder.
+Result<> DiskSet::displace_disk(Disk& holder, const std::string& path, const Superblock& superblock) {
+  const uint64_t generation = holder.find_admitted_superblock()->generation;
+  if (holder.has_io_failed() && superblock.generation >= generation) {
+    retire_disk(holder.get_path());
+  } else if (!holder.check_writable() && superblock.generation > generation) {
+    holder.refuse(fmt::format("the disk is a copy of {}", path));
+  } else {
+    return make_error(ErrorCode::kConflict, "the disk is a copy of {}", holder.get_path());
+  }
+  return {};
 }
 
 void DiskSet::retire_disk(std::string path) {
   const auto disk = std::ranges::find(disks_, path, &Disk::get_path);
   if (disk == disks_.end()) return;
-  if (const Superblock* superblock = (*disk)->find_superblock()) retired_uuids_.insert(superblock->uuid);
   (*disk)->retire();
   retired_disks_.push_back(std::move(*disk));
   disks_.erase(disk);
@@ -47,14 +83,13 @@ void DiskSet::retire_if_unassigned(const std::string& path, const wire::NodeHear
                                                   &wire::NodeHeartbeatResponse::Disk::uuid) != 0) {
     return;
   }
-  // It has not registered at this start, so it may be added again.
-  auto retired_uuids = retired_uuids_;
   retire_disk(path);
-  retired_uuids_ = std::move(retired_uuids);
 }
 
 void DiskSet::apply_membership(const wire::NodeHeartbeatResponse& reply) {
+  cluster_id_ = reply.cluster_id();
   for (const std::string& uuid : reply.removed_uuids()) {
+    removed_uuids_.insert(uuid);
     const auto removed = std::ranges::find_if(disks_, [&](const auto& disk) {
       return disk->find_superblock() != nullptr && to_string_view(disk->find_superblock()->uuid) == uuid;
     });
@@ -81,7 +116,8 @@ void DiskSet::apply_membership(const wire::NodeHeartbeatResponse& reply) {
       retire_if_failed(path);
     }
     // An API request must not be able to destroy foreign data, so force_format does not apply.
-    if (std::ranges::count(disks_, path, &Disk::get_path) == 0) add_disk(path, ForeignDataPolicy::kRefuse).start();
+    if (std::ranges::count(disks_, path, &Disk::get_path) != 0) continue;
+    add_disk(path, ForeignDataPolicy::kRefuse, previous_devices.has_value()).start();
   }
 }
 
@@ -97,20 +133,21 @@ Task<bool> DiskSet::has_superblock(std::string path, std::string uuid) {
   co_return device&& co_await read_superblock(**device, uuid);
 }
 
-// The device is locked until failed_disk has closed it, which it does only after its last operation.
+// The first wait doubles with each earlier reopening.
 Task<> DiskSet::reopen_disk(Disk& failed_disk, std::string uuid) {
+  STREW_CHECK(failed_disk.has_io_failed());
   const auto find_slot = [&] { return std::ranges::find(disks_, &failed_disk, &std::unique_ptr<Disk>::get); };
-  co_await sleep_for(kReopenInterval * (1 << failed_disk.get_reopen_count()));
-  while (find_slot() != disks_.end() && !co_await has_superblock(failed_disk.get_path(), uuid)) {
-    co_await sleep_for(kReopenInterval);
+  co_await sleep_for(Disk::kReopenInterval * (1 << failed_disk.get_reopen_count()));
+  while (find_slot() != disks_.end()) {
+    if (!failed_disk.has_open_device() && co_await has_superblock(failed_disk.get_path(), uuid)) break;
+    co_await sleep_for(Disk::kReopenInterval);
   }
   const auto slot = find_slot();
   if (slot == disks_.end()) co_return;
   const uint32_t reopen_count = failed_disk.get_reopen_count() + 1;
   runtime_.count_event("disk.reopened");
   runtime_.get_logger().warn("disk_reopened path={} reopen_count={}", failed_disk.get_path(), reopen_count);
-  retired_disks_.push_back(
-      std::exchange(*slot, make_disk(failed_disk.get_path(), ForeignDataPolicy::kRefuse, reopen_count)));
+  retired_disks_.push_back(std::exchange(*slot, make_disk(failed_disk.get_path(), ForeignDataPolicy::kRefuse)));
   (*slot)->start(slot - disks_.begin());
 }
 
@@ -122,16 +159,6 @@ void DiskSet::handle_change(Disk& disk) {
   changed_.set();
   if (disk.has_device_error() && disk.find_superblock() != nullptr && disk.get_reopen_count() < kMaxReopenCount) {
     reopenings_.spawn(reopen_disk(disk, std::string(to_string_view(disk.find_superblock()->uuid))));
-  }
-  if (!disk.check_open()) return;
-  if (retired_uuids_.contains(disk.find_superblock()->uuid)) {
-    return disk.refuse("the disk has failed or was removed; erase it, or restart the node to try a failed disk again");
-  }
-  for (const auto& other : disks_) {
-    if (other.get() != &disk && other->check_open() && other->find_superblock()->uuid == disk.find_superblock()->uuid) {
-      disk.refuse(fmt::format("the disk is a copy of {}", other->get_path()));
-      return;
-    }
   }
 }
 

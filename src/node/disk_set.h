@@ -1,5 +1,7 @@
 // The disks of one node. Each opens, runs and fails on its own.
 //
+// Of all Disks with one UUID, under any path, at most one has not failed.
+//
 // A disk that has failed by a device error is opened again once its superblock is readable. The new Disk shares no
 // memory with the failed one, and registers as after a restart of the node.
 #pragma once
@@ -25,20 +27,23 @@ class DiskSet {
   Result<Disk*> find_open_disk(DiskId id) const;
   Result<Disk*> find_registered_disk(DiskId id) const;
 
-  // Opens the added devices, and retires the removed disks. It invalidates iterators of get_disks(), but no Disk.
+  // Opens the added devices, and retires the removed disks.
   void apply_membership(const wire::NodeHeartbeatResponse& reply);
   // Opens an added device before the first reply, which a new leader sends only after it has read the holders. That
   // leader's state may be outdated, so a device with any other content stays closed.
   Task<> open_holder_device(std::string path, std::string uuid);
 
+  // Its iterators are invalid after any suspension and after apply_membership. No Disk is ever destroyed.
   const std::vector<std::unique_ptr<Disk>>& get_disks() const { return disks_; }
   const DiskEraser& get_eraser() const { return eraser_; }
   // Is set when a disk has opened, registered or failed.
   Event& get_change_event() { return changed_; }
 
  private:
-  std::unique_ptr<Disk> make_disk(const std::string& path, ForeignDataPolicy policy, uint32_t reopen_count);
-  Disk& add_disk(const std::string& path, ForeignDataPolicy policy);
+  std::unique_ptr<Disk> make_disk(const std::string& path, ForeignDataPolicy policy, bool is_new_device = false);
+  Disk& add_disk(const std::string& path, ForeignDataPolicy policy, bool is_new_device = false);
+  Result<Disk::Admission> admit_disk(bool is_new_device, const Disk& disk, const Superblock& superblock);
+  Result<> displace_disk(Disk& holder, const std::string& path, const Superblock& superblock);
   // Does nothing unless a disk has the path.
   void retire_disk(std::string path);
   void retire_if_unassigned(const std::string& path, const wire::NodeHeartbeatResponse& reply);
@@ -54,8 +59,8 @@ class DiskSet {
   std::set<std::string> probed_paths_;  // Those that open_holder_device is reading.
   std::vector<std::unique_ptr<Disk>> disks_;
   std::vector<std::unique_ptr<Disk>> retired_disks_;  // Requests in progress may still refer to them.
-  // The controller checks a disk for a rollback once per start and reopen count, so these must not open again.
-  std::set<decltype(Superblock::uuid)> retired_uuids_;
+  std::set<std::string, std::less<>> removed_uuids_;
+  std::string cluster_id_;  // Empty until the first reply.
   DiskEraser eraser_{runtime_};
   TaskScope reopenings_{runtime_};
 };

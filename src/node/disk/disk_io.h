@@ -57,6 +57,7 @@ class DiskIo {
   bool is_out_of_space() const { return is_out_of_space_; }
   // Releases the device and its lock once no operation is in progress. Precondition: the disk has failed.
   Task<> close();
+  bool is_closed() const { return device_ == nullptr; }
 
   void fail(const Error& error);
   // Runs a background task of the disk. If it returns an error, fails the disk and notifies waiters.

@@ -23,7 +23,7 @@ Task<Result<Superblock>> read_superblock(Device& device, const std::string& uuid
   co_return make_error(ErrorCode::kConflict, "its path now names another device");
 }
 
-Task<Result<>> SuperblockStore::open(bool force_format) {
+Task<Result<bool>> SuperblockStore::load() {
   std::optional<Superblock> newest;
   size_t current_copy_count = 0;
   for (size_t index = 0; index < kSuperblockSectors.size(); ++index) {
@@ -39,18 +39,30 @@ Task<Result<>> SuperblockStore::open(bool force_format) {
     current_copy_count = newest == *copy ? current_copy_count + 1 : 1;
     if (!newest || copy->update_count > newest->update_count) newest = *copy;
   }
-  if (!newest) co_return co_await format(force_format);
-
-  superblock_ = *newest;
-  if (superblock_.get_total_sector_count() > io_.get_sector_count()) {
+  if (!newest) co_return false;
+  if (newest->get_total_sector_count() > io_.get_sector_count()) {
     co_return make_error(ErrorCode::kIo, "the device has {} bytes, but was formatted with {}",
-                         io_.get_sector_count() * kSectorBytes, superblock_.get_total_sector_count() * kSectorBytes);
+                         io_.get_sector_count() * kSectorBytes, newest->get_total_sector_count() * kSectorBytes);
   }
+  superblock_ = *newest;
+  are_copies_equal_ = current_copy_count == kSuperblockSectors.size();
+  co_return true;
+}
+
+Task<Result<>> SuperblockStore::reload() {
+  const Superblock previous = superblock_;
+  CO_ASSIGN_OR_RETURN(const bool has_superblock, co_await load());
+  if (has_superblock && superblock_.uuid == previous.uuid) co_return {};
+  superblock_ = previous;
+  co_return make_error(ErrorCode::kConflict, "the superblock was overwritten while the disk was being opened");
+}
+
+Task<Result<>> SuperblockStore::repair_copies() {
   if (superblock_.format_version < kDiskFormatVersion) {
     io_.get_runtime().count_event("disk.format_upgraded");
     co_return co_await update([](Superblock& superblock) { superblock.format_version = kDiskFormatVersion; });
   }
-  if (current_copy_count == kSuperblockSectors.size()) co_return {};
+  if (are_copies_equal_) co_return {};
   io_.get_runtime().count_event("disk.superblock_repaired");
   co_return co_await write_copies(superblock_);
 }
@@ -114,6 +126,7 @@ Task<Result<>> SuperblockStore::write_copies(Superblock superblock) {
         [&] { return io_.write({{first_sector, 1}}, sector, wire::TRAFFIC_CLIENT); }));
   }
   superblock_ = superblock;
+  are_copies_equal_ = true;
   co_return {};
 }
 

@@ -18,9 +18,15 @@ class SuperblockStore {
  public:
   explicit SuperblockStore(DiskIo& io) : io_(io) {}
 
-  // Formats the device if it is blank, or if force_format is set and it has no valid superblock. On success both
-  // copies have kDiskFormatVersion, so an older release refuses the disk before it holds any newer record.
-  Task<Result<>> open(bool force_format);
+  // Writes nothing. Returns false if the device has no valid superblock.
+  Task<Result<bool>> load();
+  // Writes nothing. Returns kConflict if the device no longer has the disk that was loaded.
+  Task<Result<>> reload();
+  // For a device without a valid superblock. Returns kConflict unless it is blank or force_format is set.
+  Task<Result<>> format(bool force_format);
+  // The first write to a loaded disk. On success both copies have kDiskFormatVersion, so an older release refuses the
+  // disk before it holds any newer record.
+  Task<Result<>> repair_copies();
   Task<Result<>> update(std::function<void(Superblock&)> modify);
   // Reads one copy, alternately. Repairs it if the other is intact, and otherwise returns kCorrupt.
   Task<Result<>> verify();
@@ -28,12 +34,12 @@ class SuperblockStore {
   const Superblock& get() const { return superblock_; }
 
  private:
-  Task<Result<>> format(bool force_format);
   Task<Result<Buffer>> read_copy(size_t copy_index);
   Task<Result<>> write_copies(Superblock superblock);
 
   DiskIo& io_;
   Superblock superblock_;
+  bool are_copies_equal_ = false;
   size_t next_copy_index_ = 0;
   Semaphore mutex_{1};
 };

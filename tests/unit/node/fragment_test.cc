@@ -286,7 +286,7 @@ TEST_F(FragmentTest, DropInSeveralStepsStopsAtANewerFence) {
   SuperblockStore superblock(io);
   Catalog catalog(io, superblock, settings.disk);
   FragmentStore fragments(io, catalog, settings.disk);
-  ASSERT_TRUE(node_process.run(superblock.open(false)) && node_process.run(catalog.open()));
+  ASSERT_TRUE(node_process.run(superblock.load()).value() && node_process.run(catalog.open()));
   const FragmentIndex& index = catalog.get_state().fragments;
   wire::DropFragmentsRequest request;
   request.set_disk(1);

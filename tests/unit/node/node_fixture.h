@@ -201,6 +201,7 @@ class NodeHarness {
   bool are_journals_encrypted = false;
   uint64_t next_lane = 0;
   std::vector<uint64_t> live_lanes;
+  std::vector<wire::AddedDevice> added_devices;
   wire::GetSweepRecordsResponse sweep_page;
   wire::NodeHeartbeatRequest last_heartbeat;
   RpcClient client{client_process, settings.cluster_key};
@@ -223,6 +224,7 @@ class NodeHarness {
     response.body.set_control_version(77);
     response.body.set_machine(5);
     response.body.set_next_lane(next_lane);
+    response.body.mutable_added_devices()->Assign(added_devices.begin(), added_devices.end());
     response.body.set_are_journals_encrypted(are_journals_encrypted);
     for (const auto& report : request.body.disks()) {
       if (report.uuid().empty()) continue;

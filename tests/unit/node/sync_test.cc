@@ -28,7 +28,7 @@ TEST_F(SyncTest, CancelledWriteKeepsItsSectorsUntilTheDeviceIsDone) {
   SuperblockStore superblock(io);
   Catalog catalog(io, superblock, settings.disk);
   FragmentStore fragments(io, catalog, settings.disk);
-  ASSERT_TRUE(node_process.run(superblock.open(false)) && node_process.run(catalog.open()));
+  ASSERT_TRUE(node_process.run(superblock.load()).value() && node_process.run(catalog.open()));
   const uint64_t free_bytes = catalog.get_free_bytes();
   disk.set_faults({.is_hung = true});
   const Chunk chunk = make_chunk(1);
