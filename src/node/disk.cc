@@ -138,15 +138,20 @@ Task<Result<>> Disk::open_stores(size_t disk_index) {
 // Returns only when the disk has failed.
 Task<Result<>> Disk::monitor_device() {
   TimePoint next_generation_time = kNoDeadline;
+  TimePoint update_start_time{};
   while (true) {
     if (!has_unstored_assignment()) co_await assignment_changed_.wait(runtime_.now() + settings_.probe_interval);
     CO_RETURN_IF_ERROR(co_await stores_->io.check_presence());
     CO_RETURN_IF_ERROR(co_await stores_->catalog.grow_data_area());
-    const bool must_update = has_unstored_assignment() || runtime_.now() >= next_generation_time;
+    // The controller takes a new generation as progress, so an operation that has outlasted the previous one stops it.
+    const bool is_generation_due =
+        runtime_.now() >= next_generation_time && !get_scheduler().has_overdue_operation(update_start_time);
+    const bool must_update = has_unstored_assignment() || is_generation_due;
     const bool is_idle = runtime_.now() - stores_->io.get_last_success_time() > settings_.probe_interval / 2;
     // An update would hide that the disk was erased or replaced under this process, so it reads first.
     if (must_update || is_idle) CO_RETURN_IF_ERROR(co_await stores_->superblock.verify());
     if (!must_update) continue;
+    update_start_time = runtime_.now();
     CO_RETURN_IF_ERROR(co_await advance_generation());
     next_generation_time = runtime_.now() + settings_.generation_interval;
   }

@@ -91,5 +91,94 @@ TEST_F(DiskReopeningTest, RemovedDiskIsNotReopened) {
   EXPECT_EQ(count_reopenings(), 0);
 }
 
+// A disk fails after its grace period if some of its operations hang, however many others complete.
+class HungDiskTest : public SessionFixture {
+ protected:
+  static constexpr uint64_t kBlockCount = 1024;
+  // The grace period, the age at which an operation is overdue, and the delay of the first one and of the heartbeat.
+  static constexpr Duration kDetectionTimeout = 30s + 5s + 5s;
+
+  static ClusterSettings make_settings() {
+    ClusterSettings settings{.machine_count = 12, .volume_count = 1, .volume_bytes = kBlockCount * kBlockBytes};
+    settings.controller.disk_grace_period = 30s;
+    return settings;
+  }
+
+  HungDiskTest() : SessionFixture(make_settings()) {}
+
+  void SetUp() override {
+    SessionFixture::SetUp();
+    for (uint64_t block = 0; block < kBlockCount; block += 128) ASSERT_TRUE(is_success(write_blocks(0, block, 'a', 128)));
+    simulator.run_for(2s);
+    session = open_session(get_gateway(0), 0).value();
+  }
+
+  SimulatedDisk& get_disk() { return SimulatedCluster::get_disk(cluster.get_node(0), 0); }
+  uint64_t count_failures() const { return simulator.get_event_count("controller.disk_failed"); }
+
+  void start_reads() {
+    load.spawn([this]() -> Task<> {
+      while (true) {
+        const uint64_t block = get_gateway(0).generate_random() % kBlockCount;
+        EXPECT_TRUE(co_await session->read(block * kBlockBytes, kBlockBytes));
+        co_await sleep_for(20ms);
+      }
+    });
+  }
+  void start_writes() {
+    load.spawn([this]() -> Task<> {
+      while (true) {
+        EXPECT_TRUE(co_await session->write(0, make_block('b')));
+        co_await sleep_for(100ms);
+      }
+    });
+  }
+  void expect_failure_and_return(Duration timeout) {
+    EXPECT_TRUE(simulator.run_until([&] { return count_failures() == 1; }, timeout));
+    simulator.run_for(20s);
+    EXPECT_EQ(simulator.get_event_count("controller.disk_rejoined"), 0);
+    get_disk().set_faults({});
+    EXPECT_TRUE(wait_for_event("controller.disk_rejoined"));
+    EXPECT_TRUE(is_success(wait_for_health(cluster, "ok")));
+  }
+
+  std::unique_ptr<Session> session;
+  TaskScope load{get_gateway(0)};
+};
+
+TEST_F(HungDiskTest, HungWritesFailADiskThatIsRead) {
+  start_reads();
+  get_disk().set_faults({.are_writes_hung = true});
+  expect_failure_and_return(kDetectionTimeout);
+}
+
+TEST_F(HungDiskTest, HungReadsFailADiskThatIsWritten) {
+  start_writes();
+  get_disk().set_faults({.are_reads_hung = true});
+  expect_failure_and_return(kDetectionTimeout);
+}
+
+TEST_F(HungDiskTest, HungReadsFailADiskWhoseSuperblockWorks) {
+  start_reads();
+  get_disk().set_faults({.are_reads_hung = true, .min_hung_offset = 8 * kBlockBytes});
+  expect_failure_and_return(kDetectionTimeout);
+}
+
+TEST_F(HungDiskTest, HungPreallocationFailsADiskThatOpens) {
+  crash_nodes({0});
+  get_disk().set_faults({.are_preallocations_hung = true});
+  start_nodes({0});
+  expect_failure_and_return(kDetectionTimeout + 30s);
+}
+
+TEST_F(HungDiskTest, HangWithinTheGracePeriodFailsNoDisk) {
+  start_reads();
+  get_disk().set_faults({.are_writes_hung = true});
+  simulator.run_for(25s);
+  get_disk().set_faults({});
+  simulator.run_for(30s);
+  EXPECT_EQ(count_failures(), 0);
+}
+
 }  // namespace
 }  // namespace strew

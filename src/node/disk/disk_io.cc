@@ -13,6 +13,8 @@ namespace {
 // A transient error must not count as the loss of a sector.
 constexpr int kSectorReadAttemptCount = 4;
 constexpr Duration kPollInterval = 200ms;
+// A step takes a working file system far less than the scheduler's operation_timeout.
+constexpr uint64_t kPreallocationStepSectors = 64 * kMiB / kSectorBytes;
 
 }  // namespace
 
@@ -157,7 +159,12 @@ Task<Result<>> DiskIo::retry_while_out_of_space(std::function<Task<Result<>>()> 
 
 Task<> DiskIo::preallocate(DiskExtent extent) {
   const auto operation = track_operation();
-  if (status_) co_await device_->preallocate(extent.first_sector * kSectorBytes, extent.sector_count * kSectorBytes);
+  for (uint64_t sector = extent.first_sector; status_ && sector < extent.get_end_sector();
+       sector += kPreallocationStepSectors) {
+    const uint64_t sector_count = std::min(kPreallocationStepSectors, extent.get_end_sector() - sector);
+    const OperationList::Entry command = scheduler_.track_command();
+    co_await device_->preallocate(sector * kSectorBytes, sector_count * kSectorBytes);
+  }
 }
 
 Task<uint64_t> DiskIo::discard(DiskExtents extents) {
@@ -175,6 +182,7 @@ Task<uint64_t> DiskIo::discard(DiskExtents extents) {
 Task<Result<>> DiskIo::check_presence() {
   CO_RETURN_IF_ERROR(status_);
   const auto operation = track_operation();
+  const OperationList::Entry command = scheduler_.track_command();
   if (const Result<> result = co_await device_->check_presence(); !result) fail(result.error());
   sector_count_ = device_->get_size_bytes() / kSectorBytes;
   set_out_of_space(device_->is_out_of_space());

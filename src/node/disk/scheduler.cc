@@ -140,6 +140,8 @@ Task<Result<>> DiskScheduler::time_operation(Task<Result<>> task, Operation oper
     --operation_count_;
     piece_count_ -= piece_count;
   });
+  const OperationList::Entry entry(operations_, start_time,
+ settings_.operation_timeout + get_transfer_allowance(size_bytes));
   Result<> result = co_await task;
   const TimePoint end_time = runtime_.now();
   // Otherwise a disk on which every operation hangs would count as healthy after each of the first completions.
@@ -170,7 +172,12 @@ Duration DiskScheduler::get_transfer_allowance(size_t size_bytes) const {
   return std::chrono::microseconds(size_bytes * 1'000'000 / settings_.min_bytes_per_second);
 }
 
+bool DiskScheduler::has_overdue_operation(TimePoint start_time) const {
+  return operations_.get_oldest_start_time() < start_time && runtime_.now() > operations_.get_oldest_deadline();
+}
+
 bool DiskScheduler::is_hung() const {
+  if (has_overdue_operation()) return true;
   return operation_count_ > 0 && runtime_.now() - last_progress_time_.load() >
                                      settings_.hang_timeout + get_transfer_allowance(max_operation_bytes_);
 }

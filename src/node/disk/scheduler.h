@@ -6,6 +6,7 @@
 #pragma once
 
 #include "node/disk/device_timer.h"
+#include "node/disk/operation_list.h"
 #include "node/disk/piece_floor.h"
 #include "protocol/common.pb.h"
 #include "runtime/runtime.h"
@@ -24,7 +25,8 @@ struct DiskSchedulerSettings {
   Duration journal_idle_time = 1s;
   // An operation is allowed these times, plus the time for its bytes at min_bytes_per_second.
   Duration slow_latency = 500ms;
-  Duration hang_timeout = 2s;
+  Duration hang_timeout = 2s;       // While no other operation completes.
+  Duration operation_timeout = 5s;  // While others complete. A device may reorder them.
   uint64_t min_bytes_per_second = 100'000;
   // The disk is slow after this many consecutive slow operations or a hung one, until a fast one or slow_expiry.
   uint32_t slow_operation_count = 3;
@@ -62,7 +64,11 @@ class DiskScheduler {
 
   void record_journal_append() { journal_idle_start_time_ = runtime_.now() + settings_.journal_idle_time; }
 
-  // True while an operation has been in the device for longer than hang_timeout with no completion of any other.
+  // For an operation that transfers no data, and so goes to the device directly. Keep the result until it has ended.
+  OperationList::Entry track_command() { return {operations_, runtime_.now(), settings_.operation_timeout}; }
+  // Whether an operation that reached the device before start_time is still there, beyond operation_timeout.
+  bool has_overdue_operation(TimePoint start_time = kNoDeadline) const;
+  // True with an overdue operation, and while operations are in the device and none has completed for hang_timeout.
   bool is_hung() const;
   // Also true while the disk is hung.
   bool is_slow() const;
@@ -92,6 +98,7 @@ class DiskScheduler {
   TrafficScheduler scheduler_;
   PieceFloor piece_floor_{settings_.window.target_delay};
   std::array<DeviceTimer, 2> timers_;
+  OperationList operations_;
   std::atomic<size_t> operation_count_ = 0;
   std::atomic<size_t> piece_count_ = 0;          // The operations that have a permit.
   std::atomic<size_t> max_operation_bytes_ = 0;  // Since the device was idle.

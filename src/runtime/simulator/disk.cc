@@ -11,6 +11,7 @@ namespace {
 
 constexpr uint64_t kAtomicSectorBytes = 512;
 constexpr Duration kDiscardLatency = 20ms;  // Writes that start later can overtake it.
+constexpr Duration kHangPollInterval = 100ms;
 constexpr std::array<uint8_t, kBlockBytes> kZeroBlock{};
 constexpr std::array kSurvivalProbabilities{0.0, 0.1, 0.5, 0.9, 0.99, 1.0};
 
@@ -46,6 +47,7 @@ class SimulatedDisk::OpenDevice : public Device {
   }
   bool is_out_of_space() const override { return is_out_of_space_; }
   Task<> preallocate(uint64_t offset, uint64_t size_bytes) override {
+    while (disk_.faults_.are_preallocations_hung) co_await sleep_for(kHangPollInterval);
     if (disk_.faults_.is_out_of_space) co_return;
     for (uint64_t block = offset / kBlockBytes; block < (offset + size_bytes) / kBlockBytes; ++block) {
       disk_.preallocated_blocks_.insert(block);
@@ -223,7 +225,11 @@ void SimulatedDisk::schedule_completion(uint64_t operation_id) {
 }
 
 void SimulatedDisk::complete(uint64_t operation_id) {
-  if (faults_.is_hung) {
+  const auto is_kind_hung = [this](const Operation& operation) {
+    return (operation.is_write ? faults_.are_writes_hung : faults_.are_reads_hung) &&
+           operation.offset >= faults_.min_hung_offset;
+  };
+  if (faults_.is_hung || (pending_.contains(operation_id) && is_kind_hung(*pending_.at(operation_id)))) {
     hung_operation_ids_.push_back(operation_id);
     return;
   }

@@ -29,6 +29,11 @@ struct DiskFaults {
   Duration extra_latency{};
   bool is_out_of_space = false;   // A write fails unless all of its blocks are stored or preallocated.
   uint64_t bytes_per_second = 0;  // Operations queue for this bandwidth. 0 is unlimited.
+  // As is_hung, for one kind of operation. Syncs count as writes.
+  bool are_reads_hung = false;
+  bool are_writes_hung = false;
+  bool are_preallocations_hung = false;
+  uint64_t min_hung_offset = 0;  // are_reads_hung and are_writes_hung do not apply below it.
 };
 
 class SimulatedDisk {

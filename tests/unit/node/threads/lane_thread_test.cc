@@ -125,7 +125,7 @@ class LaneThreadTest : public LinuxTest {
   }
 
   TemporaryDirectory memory_directory{"/dev/shm"};
-  DiskSettings settings{.scheduler = {.hang_timeout = 1h}, .max_segment_age = 3ms};
+  DiskSettings settings{.scheduler = {.hang_timeout = 1h, .operation_timeout = 1h}, .max_segment_age = 3ms};
   Event has_changed;
   Disk disk{*runtime,
             memory_directory.create_file("disk", 128 * kMiB),
