@@ -12,10 +12,6 @@ constexpr uint64_t kErasedFreeSpaceDivisor = 64;
 constexpr Duration kMaxErasurePause = 1s;
 constexpr size_t kSkippedExtentsPerYield = 256;
 
-bool is_all_zeros(Bytes content) {
-  return content.front() == 0 && std::ranges::equal(content.subspan(1), content.first(content.size() - 1));
-}
-
 }  // namespace
 
 // Ends when the disk fails.
@@ -62,15 +58,8 @@ Task<Result<>> PlaintextEraser::erase_free_space() {
   co_return {};
 }
 
-// Reading first keeps a sparse device sparse, and what an earlier start has erased is not written again.
 Task<Result<>> PlaintextEraser::erase_extent(DiskExtent extent, wire::TrafficClass traffic_class) {
-  if (const Result<Buffer> content = co_await io_.read({extent}, traffic_class);
-      !content || !is_all_zeros(content->span())) {
-    const Buffer zeros = Buffer::allocate_aligned(extent.sector_count * kSectorBytes);
-    std::ranges::fill(zeros.span(), 0);
-    CO_RETURN_IF_ERROR(co_await io_.write({extent}, zeros, traffic_class));
-    io_.get_runtime().count_event("disk.plaintext_erased_bytes", zeros.size());
-  }
+  CO_RETURN_IF_ERROR(co_await io_.erase_extent(extent, traffic_class));
   catalog_.get_plaintext_map().remove_extents({extent});
   co_return {};
 }

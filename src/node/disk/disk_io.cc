@@ -16,6 +16,10 @@ constexpr Duration kPollInterval = 200ms;
 // A step takes a working file system far less than the scheduler's operation_timeout.
 constexpr uint64_t kPreallocationStepSectors = 64 * kMiB / kSectorBytes;
 
+bool is_all_zeros(Bytes content) {
+  return content.front() == 0 && std::ranges::equal(content.subspan(1), content.first(content.size() - 1));
+}
+
 }  // namespace
 
 auto DiskIo::track_operation() {
@@ -57,6 +61,17 @@ Task<Result<Buffer>> DiskIo::read_with_zero_fill(DiskExtents extents, IoOwner ow
 Task<Result<>> DiskIo::write(DiskExtents extents, BufferChain sectors, IoOwner owner, WriteMode mode) {
   STREW_CHECK(get_total_size(sectors) == count_sectors(extents) * kSectorBytes);
   co_return co_await transfer(true, extents, std::move(sectors), owner, mode);
+}
+
+// Reading first keeps a sparse device sparse, and what an earlier start has erased is not written again.
+Task<Result<>> DiskIo::erase_extent(DiskExtent extent, IoOwner owner) {
+  if (const Result<Buffer> content = co_await read({extent}, owner); content && is_all_zeros(content->span()))
+    co_return {};
+  const Buffer zeros = Buffer::allocate_aligned(extent.sector_count * kSectorBytes);
+  std::ranges::fill(zeros.span(), 0);
+  CO_RETURN_IF_ERROR(co_await write({extent}, zeros, owner));
+  runtime_.count_event("disk.plaintext_erased_bytes", zeros.size());
+  co_return {};
 }
 
 Task<Result<>> DiskIo::sync() {

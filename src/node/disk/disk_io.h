@@ -45,6 +45,8 @@ class DiskIo {
   Task<Result<>> write(DiskExtents extents, Buffer sectors, IoOwner owner) {
     return write(std::move(extents), BufferChain{std::move(sectors)}, owner);
   }
+  // On success the extent durably holds zeros.
+  Task<Result<>> erase_extent(DiskExtent extent, IoOwner owner);
   Task<Result<>> sync();
   // Repeats start_write, which returns Task<Result<>>, while it gives kNoSpace. Metadata writes cannot be refused.
   Task<Result<>> retry_while_out_of_space(std::function<Task<Result<>>()> start_write);

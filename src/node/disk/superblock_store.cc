@@ -8,6 +8,7 @@ namespace {
 
 // Partition tables, file systems, LVM, LUKS and MD all leave a signature this close to one end of a device.
 constexpr uint64_t kSignatureSectors = 128 * kKiB / kSectorBytes;
+constexpr uint64_t kErasureStepSectors = kMiB / kSectorBytes;
 
 }  // namespace
 
@@ -86,8 +87,14 @@ Task<Result<>> SuperblockStore::format(bool force_format) {
                          "the device holds foreign data or a corrupt superblock; to use it, write zeros to its first "
                          "and last 128 KiB");
   }
-  // The foreign data may be a disk of an earlier release.
-  Superblock superblock{.sector_count = sector_count, .is_free_of_plaintext = is_empty ? 1U : 0U};
+  // A forced format may replace a disk of an earlier release, also one whose ends are zeros. The plaintext eraser covers
+  // only the data area. The signatures stay until the superblock is written, so an interrupted format is not blank.
+  Superblock superblock{.sector_count = sector_count, .is_free_of_plaintext = force_format ? 0U : 1U};
+  const uint64_t end_sector = force_format ? superblock.get_areas().data.first_sector : 0;
+  for (uint64_t sector = kSignatureSectors; sector < end_sector; sector += kErasureStepSectors) {
+    const DiskExtent extent{sector, std::min(kErasureStepSectors, end_sector - sector)};
+    CO_RETURN_IF_ERROR(co_await io_.erase_extent(extent, wire::TRAFFIC_CLIENT));
+  }
   io_.get_runtime().fill_secure_random(superblock.uuid);
   superblock.logs[0].nonce = io_.generate_nonce();
   io_.get_runtime().count_event("disk.formatted");

@@ -128,6 +128,21 @@ TEST_P(PlaintextTest, ForeignDataIsErasedAfterAForcedFormat) {
   EXPECT_EQ(count_plaintext_bytes(), 0);
 }
 
+// The metadata areas of an enlarged device cover the start of its former data area.
+TEST_P(PlaintextTest, ForcedFormatErasesTheMetadataAreasAlsoIfTheEndsAreZeros) {
+  for (const bool has_signature : {true, false}) {
+    node_process.crash();
+    disk.erase();
+    if (has_signature) disk.write_bytes(0, to_bytes("a signature"));
+    disk.write_bytes(128 * kKiB, make_plaintext((areas.data.first_sector + 1) * kSectorBytes));
+    settings.force_format = are_journals_encrypted = true;
+    restart_node();
+    ASSERT_TRUE(simulator.run_until([&] { return get_report().plaintext_bytes() == 0; }, 60s));
+    ASSERT_TRUE(get_report().has_plaintext_bytes());
+    EXPECT_EQ(count_plaintext_bytes(), 0) << "has_signature=" << has_signature;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, PlaintextTest, testing::Range<uint64_t>(1, 9));
 
 }  // namespace
