@@ -108,7 +108,8 @@ class HungDiskTest : public SessionFixture {
 
   void SetUp() override {
     SessionFixture::SetUp();
-    for (uint64_t block = 0; block < kBlockCount; block += 128) ASSERT_TRUE(is_success(write_blocks(0, block, 'a', 128)));
+    for (uint64_t block = 0; block < kBlockCount; block += 128)
+      ASSERT_TRUE(is_success(write_blocks(0, block, 'a', 128)));
     simulator.run_for(2s);
     session = open_session(get_gateway(0), 0).value();
   }

@@ -141,7 +141,7 @@ Task<Result<>> DiskScheduler::time_operation(Task<Result<>> task, Operation oper
     piece_count_ -= piece_count;
   });
   const OperationList::Entry entry(operations_, start_time,
- settings_.operation_timeout + get_transfer_allowance(size_bytes));
+                                   settings_.operation_timeout + get_transfer_allowance(size_bytes));
   Result<> result = co_await task;
   const TimePoint end_time = runtime_.now();
   // Otherwise a disk on which every operation hangs would count as healthy after each of the first completions.

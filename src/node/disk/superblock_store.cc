@@ -87,8 +87,9 @@ Task<Result<>> SuperblockStore::format(bool force_format) {
                          "the device holds foreign data or a corrupt superblock; to use it, write zeros to its first "
                          "and last 128 KiB");
   }
-  // A forced format may replace a disk of an earlier release, also one whose ends are zeros. The plaintext eraser covers
-  // only the data area. The signatures stay until the superblock is written, so an interrupted format is not blank.
+  // A forced format may replace a disk of an earlier release, also one whose ends are zeros. The plaintext eraser
+  // covers only the data area. The signatures stay until the superblock is written, so an interrupted format is not
+  // blank.
   Superblock superblock{.sector_count = sector_count, .is_free_of_plaintext = force_format ? 0U : 1U};
   const uint64_t end_sector = force_format ? superblock.get_areas().data.first_sector : 0;
   for (uint64_t sector = kSignatureSectors; sector < end_sector; sector += kErasureStepSectors) {
