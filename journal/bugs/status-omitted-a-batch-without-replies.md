@@ -11,8 +11,9 @@ report. The [earlier fix](status-before-a-first-answer.md) covered a batch that 
 **Effect.** No client had a reply for the batch, so the count was right for all acknowledged data. But the takeover kept the batch, and [the API](../../docs/api.md#status) promises
 the count for every batch. The error lasts until the replies arrive, or until the gateway stops reporting or is replaced.
 
-**Fix.** Open. A stalled batch has to count as 10 slices, less those on disks that are down.
+**Fix.** A batch that was sent, and has fewer than 10 replies after 1 s, counts as 10 slices less those on disks that are down, or as the slices with replies if those are more. Without that second bound,
+a gateway that waits for a tenth machine would lower the count to 0. The heartbeat has it in a field of its own, because it is an assumption, which status lists in `unknown_fields`. An older leader ignores the field.
 
-**Test.** `StatusTest.BatchWithTenSlicesCountsWhileItsRepliesAreLost`, which is expected to fail.
-A prototype counted a batch so after 1 s with fewer than 10 replies, and listed the count in `unknown_fields`. It passed this seed and the 41 simulation tests of status, redundancy and maintenance.
-It was not merged, because it changes the traces of other seeds, and had neither a review nor a run of the full suite.
+**Cost.** Health is `degraded` while any batch has waited for over 1 s, also if it is only slow.
+
+**Tests.** `StatusTest.BatchWithTenSlicesCountsWhileItsRepliesAreLost`, and the seed. Later changes give that seed another trace, so only the scripted test is sure to reach the case.

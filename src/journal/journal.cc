@@ -18,6 +18,8 @@ constexpr Duration kAppendTimeout = 2s;
 constexpr Duration kMinResendDelay = 30ms;
 constexpr Duration kMaxResendDelay = 500ms;
 constexpr Duration kStragglerThreshold = 250ms;
+// After this time without a quorum of replies, the disks may have a batch although the replies are lost.
+constexpr Duration kStalledBatchThreshold = 1s;
 constexpr Duration kMinCompletionDelay = 500us;
 // From this many queued batches on, the next batch is expected to be a marker at no cost.
 constexpr size_t kDenseQueuedBatchCount = 2;
@@ -423,6 +425,24 @@ size_t Journal::count_missing_slices(const IncompleteBatch& batch) const {
       missing.set(index);
   }
   return missing.count();
+}
+
+// Such a batch matters only if a lane has its quorum, of which the disks that are down may be a part. It also has at
+// least the slices whose replies have arrived.
+size_t Journal::count_max_unconfirmed_slices() const {
+  size_t max_count = 0;
+  const TimePoint max_time = services_.runtime.now() - kStalledBatchThreshold;
+  for (const std::shared_ptr<Batch>& batch : batches_) {
+    if (batch->attempts.empty() || batch->quorum_time || batch->seal_time > max_time) continue;
+    size_t unconfirmed_count = kFragmentCount;
+    size_t down_count = 0;
+    for (const Attempt& attempt : batch->attempts) {
+      unconfirmed_count = std::min(unconfirmed_count, count_missing_slices({.lane = attempt.lane, .durable = attempt.durable.get_indexes()}));
+      down_count = std::max(down_count, count_missing_slices({.lane = attempt.lane, .durable = FragmentSet().set()}));
+    }
+    max_count = std::max(max_count, std::min(unconfirmed_count, kFragmentCount - kWriteQuorum + down_count));
+  }
+  return max_count;
 }
 
 size_t Journal::count_max_missing_slices() const {

@@ -57,6 +57,8 @@ class Journal {
   bool is_degraded() const;
   // The most slices that any such batch lacks, or has on disks that are not up.
   size_t count_max_missing_slices() const;
+  // The same as an upper bound, for the batches that have long waited for the replies of a quorum.
+  size_t count_max_unconfirmed_slices() const;
 
  private:
   struct Attempt {

@@ -1,6 +1,5 @@
 // Status agrees with the state of the data and with what clients experience.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "protocol/api_methods.h"
 #include "tests/simulation/session_fixture.h"
@@ -170,7 +169,6 @@ TEST_F(StatusTest, WritesThatReachTenMachinesLowerTheToleratedFailures) {
   EXPECT_EQ(get_json("/v1/status").at("tolerated_failure_count"), 2);
 }
 
-// A row of docs/known-issues.md: the check of tolerated_failure_count is expected to fail.
 TEST_F(StatusTest, BatchWithTenSlicesCountsWhileItsRepliesAreLost) {
   const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
   const auto& durable_batches = cluster.get_durability_monitor().get_committed_batches();
@@ -185,7 +183,8 @@ TEST_F(StatusTest, BatchWithTenSlicesCountsWhileItsRepliesAreLost) {
   ASSERT_FALSE(has_reply);
   const nlohmann::json status = get_json("/v1/status");
   ASSERT_THAT(status.at("problems").dump(), HasSubstr("gateway0 cannot write"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status.at("tolerated_failure_count"), 2), "tolerated_failure_count");
+  EXPECT_EQ(status.at("tolerated_failure_count"), 2);
+  EXPECT_THAT(status.at("unknown_fields").dump(), HasSubstr("tolerated_failure_count"));
   simulator.get_network().heal();
   ASSERT_TRUE(simulator.run_until([&] { return has_reply; }, 20s));
 }

@@ -44,7 +44,7 @@ LostFragmentCounts count_lost_slices(const DiskTable& disks, const JournalTable:
   if (report == nullptr) return {.max_count = unreachable_count + unverified_count + kMaxUnwrittenCount};
   // The gateway's count includes the members that it knows to be unreachable.
   const size_t missing_count = std::max<size_t>(unreachable_count, report->max_missing_slice_count());
-  return {missing_count, missing_count + unverified_count};
+  return {missing_count, std::max<size_t>(missing_count, report->max_unconfirmed_slice_count()) + unverified_count};
 }
 
 }  // namespace

@@ -221,6 +221,7 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
     return entry.second->get_phase() != Volume::Phase::kLoading && entry.second->has_unchecked_chunks();
   };
   request.set_max_missing_slice_count(journal.count_max_missing_slices());
+  request.set_max_unconfirmed_slice_count(journal.count_max_unconfirmed_slices());
   request.set_has_unchecked_chunks(services_.chunks.has_overdue_damage() ||
                                    std::ranges::any_of(engine_.get_volumes(), has_unchecked_chunks));
   request.set_is_degraded(journal.is_degraded() || request.max_missing_slice_count() > 0 ||
