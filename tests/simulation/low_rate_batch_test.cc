@@ -170,7 +170,53 @@ TEST_F(LowRateBatchOnFullDisksTest, AcknowledgedWriteIsKeptWithThreeKnownSlices)
   crash_nodes({8, 9, 10, 11});
   start_gateway(1);
   ASSERT_TRUE(wait_for_event("recovery.spare_failed"));
+  // The takeover cannot tell it from an unacknowledged write that only 3 machines have.
+  EXPECT_FALSE(read_block(1, kBlockCount - 1));
+  start_nodes({8, 9, 10, 11});
   EXPECT_EQ(read_block(1, kBlockCount - 1), 'b');
+}
+
+// No restarted node proves that the write was never acknowledged, and the storage under the disks is full.
+class UnprotectedBatchTest : public LowRateBatchOnFullDisksTest {
+ protected:
+  void take_over_without_space() {
+    crash_owner_during_write('b', 4);
+    crash_nodes({4, 5, 6, 7, 8, 9, 10, 11});
+    start_nodes({4, 5, 6, 7, 8});
+    simulator.run_for(5s);
+    set_out_of_space(true);
+    start_gateway(1);
+    ASSERT_TRUE(wait_for_event("recovery.spare_failed"));
+  }
+  void set_out_of_space(bool is_out_of_space) {
+    for (size_t index = 0; index < kFragmentCount; ++index)
+      get_disk(index).set_faults({.is_out_of_space = is_out_of_space});
+  }
+  Result<char> read_after_loss_of_holders() {
+    crash_gateway(1);
+    crash_nodes({0, 1, 2, 3});
+    set_out_of_space(false);
+    start_nodes({9, 10, 11});
+    start_gateway(2);
+    simulator.run_for(30s);
+    return read_block(2, 0);
+  }
+};
+
+TEST_F(UnprotectedBatchTest, WriteIsNotServedWithoutItsSpares) {
+  take_over_without_space();
+  EXPECT_EQ(read_block(1, kBlockCount), 0);
+  EXPECT_FALSE(read_block(1, 0));
+  EXPECT_EQ(read_after_loss_of_holders(), 'a');
+}
+
+TEST_F(UnprotectedBatchTest, WriteIsServedOnceItsSparesFit) {
+  take_over_without_space();
+  ASSERT_TRUE(wait_for_event("recovery.undecided"));
+  simulator.run_for(10s);
+  set_out_of_space(false);
+  EXPECT_EQ(read_block(1, 0), 'b');
+  EXPECT_EQ(read_after_loss_of_holders(), 'b');
 }
 
 TEST_F(LowRateBatchOnFullDisksTest, UnacknowledgedWriteWithThreeSlicesIsDiscardedByEveryTakeover) {

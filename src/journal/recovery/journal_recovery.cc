@@ -14,6 +14,7 @@ constexpr Duration kLeaseWait = kLeaseDuration * 105 / 100;
 constexpr Duration kSlowMemberDelay = 300ms;
 constexpr Duration kSpareTimeout = 2s;
 constexpr Duration kRetryDelay = 200ms;
+constexpr Duration kFullMemberRetryDelay = 1s;
 // How long an undecided journal waits for silent disks before its decided part is served.
 constexpr Duration kUndecidedDelay = 2s;
 constexpr Duration kOperatorPollInterval = 1s;
@@ -51,7 +52,7 @@ Task<Result<RecoveredJournal>> JournalRecovery::recover() {
   }
   const TimePoint undecided_deadline = services_.runtime.now() + kUndecidedDelay;
   while (true) {
-    const RecoveryDecision decision = limit_min_end(evidence_, decide_recovery(evidence_));
+    const RecoveryDecision decision = defer_unprotected_batches(evidence_, limit_min_end(evidence_, decide_recovery(evidence_)));
     const bool is_outdated = returned_max_end_ == UINT64_MAX || returned_scan_number_ != scanner_->get_scan_number();
     const bool is_new = decision.is_decided || !returned_max_end_ || (is_outdated && decision.undecided_end);
     const TimePoint deadline = is_new ? undecided_deadline : kNoDeadline;
@@ -59,7 +60,8 @@ Task<Result<RecoveredJournal>> JournalRecovery::recover() {
     if (declares_loss && std::exchange(may_lack_spares_, false)) {
       scanner_->start_readers();
     } else if (!decision.is_decided && !decision.needs_operator && services_.runtime.now() < deadline) {
-      co_await evidence_changed_.wait(deadline);
+      co_await evidence_changed_.wait(is_new ? deadline : full_member_retry_time_);
+      if (!is_new && services_.runtime.now() >= full_member_retry_time_) reset_full_members();
     } else if (!decision.is_decided && !decision.needs_operator && scanner_->is_reading()) {
       co_await evidence_changed_.wait(services_.runtime.now() + kRetryDelay);
     } else if (!is_decision_recorded(evidence_, decision)) {
@@ -81,6 +83,13 @@ Task<Result<RecoveredJournal>> JournalRecovery::recover() {
       CO_RETURN_IF_ERROR(co_await record_decision(decision));  // The reply has the operator's answer.
       if (!evidence_.allows_old_data) co_await sleep_for(kOperatorPollInterval);
     }
+  }
+}
+
+void JournalRecovery::reset_full_members() {
+  full_member_retry_time_ = kNoDeadline;
+  for (auto& lane : evidence_.lanes) {
+    for (MemberEvidence& member : lane) member.is_full = false;
   }
 }
 
@@ -144,8 +153,9 @@ Task<> JournalRecovery::store_spare_slice(SpareWrite write) {
     member.spare_indexes[write.slice.sequence].set(write.slice.index);
     co_return;
   }
-  member.is_full =
-      has_error(reply, ErrorCode::kNoSpace) || services_.view.find_disk(DiskId{request.target().disk()})->is_removed();
+  member.is_removed = services_.view.find_disk(DiskId{request.target().disk()})->is_removed();
+  member.is_full = has_error(reply, ErrorCode::kNoSpace);
+  if (member.is_full) full_member_retry_time_ = services_.runtime.now() + kFullMemberRetryDelay;
   if (++member.failed_spare_count > 1) co_await sleep_for(kRetryDelay);
 }
 

@@ -42,6 +42,7 @@ class JournalRecovery {
   // Returns when the former owner can no longer confirm a read.
   Task<> wait_for_fence();
   Task<Result<>> record_decision(const RecoveryDecision& decision);
+  void reset_full_members();
   void adopt_recorded_end(const wire::JournalRecord& record);
   Task<> store_spare_slice(SpareWrite write);
   Task<> wait_for_data_key(DataKeyId id);
@@ -58,6 +59,7 @@ class JournalRecovery {
   std::optional<uint64_t> returned_max_end_;
   uint64_t returned_scan_number_ = 0;
   // The owner of another volume may have kept a batch, and stored its spares, after the members were read.
+  TimePoint full_member_retry_time_ = kNoDeadline;
   bool may_lack_spares_ = false;
 };
 

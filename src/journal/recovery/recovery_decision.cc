@@ -57,13 +57,6 @@ bool has_markers(const JournalEvidence& evidence) {
   return evidence.batches.empty() || evidence.batches.begin()->second.get_header().has_markers();
 }
 
-bool has_known_marker(const JournalEvidence& evidence, uint64_t sequence) {
-  return sequence < evidence.recorded_min_end ||
-         std::any_of(
-             evidence.batches.upper_bound(sequence), evidence.batches.end(),
-             [&](const auto& entry) { return entry.second.get_header().quorum_end > sequence; });
-}
-
 // Counts the members that lack what an acknowledgement has stored on at least 10: a marker, a self-contained or
 // low-rate batch, or before version 3 any slice of the batch. Requires that no marker is known. A slice without a known
 // header may be any of these.
@@ -157,6 +150,13 @@ uint64_t JournalEvidence::get_commit_watermark() const {
   uint64_t commit = 0;
   for (const auto& [sequence, batch] : batches) commit = std::max(commit, batch.get_header().commit);
   return commit;
+}
+
+bool has_known_marker(const JournalEvidence& evidence, uint64_t sequence) {
+  return sequence < evidence.recorded_min_end ||
+         std::any_of(
+             evidence.batches.upper_bound(sequence), evidence.batches.end(),
+             [&](const auto& entry) { return entry.second.get_header().quorum_end > sequence; });
 }
 
 // Undetected rollbacks are ruled out only by proofs. Those are needed while the silent members may hold 8 slices or,

@@ -25,7 +25,8 @@ struct MemberEvidence {
   std::map<uint64_t, FragmentSet> spare_indexes;  // By sequence. See spare_slices.h.
   uint32_t machine = 0;                           // Known once it is fenced.
   uint32_t failed_spare_count = 0;
-  bool is_full = false;
+  bool is_full = false;     // It has refused a spare slice for lack of space.
+  bool is_removed = false;  // It has failed a spare slice, and will not return.
 };
 
 struct JournalEvidence {
@@ -70,6 +71,8 @@ struct RecoveryDecision {
 
 // Requires fenced evidence.
 RecoveryDecision decide_recovery(const JournalEvidence& evidence);
+// True if the batch is known to have had its write quorum.
+bool has_known_marker(const JournalEvidence& evidence, uint64_t sequence);
 // True if the answers show that the batch was never acknowledged, even if it can be decoded.
 bool is_unacknowledged(const JournalEvidence& evidence, uint64_t sequence);
 // Whether recording the decision would add nothing to the recorded bounds.

@@ -69,7 +69,7 @@ bool needs_spares(const JournalEvidence& evidence, uint64_t sequence) {
 }
 
 // Prefers a disk that has not failed a write, then the machine with the fewest slices, then the rarest index.
-std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint64_t sequence) {
+std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint64_t sequence, bool includes_full_members = false) {
   IndexesByMachine stored = find_stored_indexes(evidence, sequence);
   const BatchSlices& batch = evidence.batches.at(sequence);
   const bool is_low_rate = batch.get_header().is_low_rate;
@@ -80,7 +80,7 @@ std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint
   for (size_t lane_index = 0; lane_index < evidence.lanes.size(); ++lane_index) {
     for (size_t member_index = 0; member_index < kFragmentCount; ++member_index) {
       const MemberEvidence& member = evidence.lanes[lane_index][member_index];
-      if (!member.is_fenced || member.is_full) continue;
+      if (!member.is_fenced || member.is_removed || (member.is_full && !includes_full_members)) continue;
       const FragmentSet held = stored[member.machine];
       if (batch.is_self_contained() && (held.any() || member.is_rolled_back)) continue;
       if (is_low_rate && (matching.machines.contains(member.machine) || member.is_rolled_back)) continue;
@@ -96,6 +96,16 @@ std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint
     }
   }
   return best;
+}
+
+// An acknowledged batch of these kinds needs spares only after more than 4 faults, unless it has a marker.
+bool is_waiting_for_space(const JournalEvidence& evidence, uint64_t sequence) {
+  const auto batch = evidence.batches.find(sequence);
+  if (batch == evidence.batches.end() || !(batch->second.is_self_contained() || batch->second.get_header().is_low_rate))
+    return false;
+  return needs_spares(evidence, sequence) && !has_known_marker(evidence, sequence) &&
+         !is_unacknowledged(evidence, sequence) && !choose_for_batch(evidence, sequence) &&
+         choose_for_batch(evidence, sequence, true);
 }
 
 }  // namespace
@@ -115,6 +125,20 @@ RecoveryDecision limit_min_end(const JournalEvidence& evidence, RecoveryDecision
     if (needs_spares(evidence, sequence) && is_unacknowledged(evidence, sequence) &&
         !choose_for_batch(evidence, sequence))
       decision.min_end = sequence;
+  }
+  return decision;
+}
+
+RecoveryDecision defer_unprotected_batches(const JournalEvidence& evidence, RecoveryDecision decision) {
+  if (evidence.allows_old_data) return decision;
+  for (uint64_t sequence = get_first_unrecorded(evidence, decision);
+       sequence < std::max(decision.end_sequence, decision.min_end); ++sequence) {
+    if (!is_waiting_for_space(evidence, sequence)) continue;
+    if (decision.is_decided) decision.undecided_end = decision.end_sequence;
+    decision.is_decided = false;
+    decision.min_end = sequence > decision.end_sequence ? sequence : 0;
+    decision.end_sequence = std::min(decision.end_sequence, sequence);
+    break;
   }
   return decision;
 }

@@ -36,6 +36,9 @@ struct SpareWrite {
 std::optional<SpareWrite> choose_spare_write(const JournalEvidence& evidence, const RecoveryDecision& decision);
 // Lowers min_end to the first batch that was never acknowledged, and whose spare slices no disk can take.
 RecoveryDecision limit_min_end(const JournalEvidence& evidence, RecoveryDecision decision);
+// Leaves the journal undecided from the first self-contained or low-rate batch that can be neither ruled out nor given
+// its spare slices, because the disks are full. A read of it could otherwise not be repeated after 4 failures.
+RecoveryDecision defer_unprotected_batches(const JournalEvidence& evidence, RecoveryDecision decision);
 // Ends the journal before the first batch that still lacks spare slices and was never acknowledged, if there is one.
 RecoveryDecision discard_unprotected_batches(const JournalEvidence& evidence, RecoveryDecision decision);
 
