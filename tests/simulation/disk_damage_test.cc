@@ -185,6 +185,17 @@ class ScrubDamageTest : public DiskDamageTest {
   static constexpr Duration kScrubPeriod = 100s;
 
   ScrubDamageTest() : DiskDamageTest(12, kScrubPeriod) {}
+
+  void flip_bits_on_first_disk() {
+    for (size_t chunk_index = 0; chunk_index < kChunkCount; ++chunk_index) {
+      if (const std::optional<uint64_t> offset = find_data_sector(0, chunk_index)) get_disk(0).flip_bit(*offset);
+    }
+    ASSERT_FALSE(verify_chunks(cluster));
+  }
+  void partition_first_node(size_t peer_count) {
+    for (size_t index = 1; index <= peer_count; ++index)
+      simulator.get_network().partition(cluster.get_node(0).process, cluster.get_node(index).process);
+  }
 };
 
 // The controller hears every node, but no task reaches 8 disks during the first pass.
@@ -207,13 +218,43 @@ TEST_F(ScrubDamageTest, FailedScrubsAreRepeatedByTheNextLeaderBeforeTheNextPass)
 // The controller hears every node, but half of the possible executors never reach the damaged disk.
 TEST_F(ScrubDamageTest, ScrubThatMissesAMemberMovesToAnotherExecutor) {
   write_chunks();
-  for (size_t chunk_index = 0; chunk_index < kChunkCount; ++chunk_index) {
-    if (const std::optional<uint64_t> offset = find_data_sector(0, chunk_index)) get_disk(0).flip_bit(*offset);
-  }
-  ASSERT_FALSE(verify_chunks(cluster));
-  for (size_t index = 1; index <= 6; ++index)
-    simulator.get_network().partition(cluster.get_node(0).process, cluster.get_node(index).process);
+  flip_bits_on_first_disk();
+  partition_first_node(6);
   simulator.run_for(4 * kScrubPeriod);
+  EXPECT_TRUE(is_success(verify_chunks(cluster)));
+}
+
+TEST_F(ScrubDamageTest, ScrubReachesAMemberAlthoughTheLeaderKeepsChanging) {
+  write_chunks();
+  flip_bits_on_first_disk();
+  partition_first_node(6);
+  for (int count = 0; count < 40; ++count) {
+    simulator.run_for(kScrubPeriod / 8);
+    cluster.crash(cluster.find_leader());
+    cluster.start_all();
+  }
+  simulator.run_for(20s);
+  EXPECT_TRUE(is_success(verify_chunks(cluster)));
+}
+
+// A pending range is read again and again, and enough of them stop the pass.
+TEST_F(ScrubDamageTest, ScrubEndsAlthoughNoNodeReachesAllMembers) {
+  write_chunks();
+  for (size_t index = 0; index < 12; index += 2)
+    simulator.get_network().partition(cluster.get_node(index).process, cluster.get_node(index + 1).process);
+  simulator.run_for(4 * kScrubPeriod);
+  const uint64_t range_count = cluster.call_api("GET", "/v1/placement").value().at("range_count");
+  EXPECT_LE(simulator.get_event_count("repair.scrub_repeated"), 4 * range_count);
+}
+
+TEST_F(ScrubDamageTest, CorruptionOnAMemberThatReachesNoOtherIsCounted) {
+  write_chunks();
+  flip_bits_on_first_disk();
+  partition_first_node(11);
+  simulator.run_for(2 * kScrubPeriod);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/status").value().at("tolerated_failure_count"), 3);
+  simulator.get_network().heal();
+  EXPECT_TRUE(is_success(wait_for_health(cluster, "ok")));
   EXPECT_TRUE(is_success(verify_chunks(cluster)));
 }
 

@@ -31,10 +31,11 @@ void RepairQueue::choose_executor(RepairItem& item, const RangeAssessment& asses
   const auto get_backlog_bytes = [&](size_t index) {
     return count_backlog_bytes(get_disk(index).machine, item.priority);
   };
-  // A scrub that misses a member ends without a failure, so its repetitions rotate by their own count.
-  const bool is_scrub_rotating = item.is_scrub_due && item.scrub_attempt_index >= kMaxTargetFailureCount;
-  const size_t rotation = item.failure_count + (is_scrub_rotating ? item.scrub_attempt_index : 0);
-  size_t chosen = find_fragment(candidates, hash_pair(item.range.first, 0) % kFragmentCount + rotation);
+  size_t chosen = find_fragment(candidates, hash_pair(item.range.first, 0) % kFragmentCount + item.failure_count);
+  if (item.is_scrub_due && item.scrub_executor_index && (targets | damaged).none() &&
+      assessment.reachable[*item.scrub_executor_index]) {
+    chosen = *item.scrub_executor_index;
+  }
   if (item.failure_count == 0 && targets.count() > 1) {
     for (size_t index = 0; index < kFragmentCount; ++index) {
       if (targets[index] && get_backlog_bytes(index) < get_backlog_bytes(chosen)) chosen = index;

@@ -298,10 +298,10 @@ void RepairQueue::add_interval_damage(Interval interval, const RangeDamage& dama
     add_damage(range, damage, record_id);
 }
 
-void RepairQueue::add_scrub(const Range& range, uint32_t attempt_index) {
+void RepairQueue::add_scrub(const Range& range, std::optional<size_t> executor_index) {
   update_item(range, [&](RepairItem& item) {
     item.is_scrub_due = true;
-    item.scrub_attempt_index = attempt_index;
+    item.scrub_executor_index = executor_index;
   });
 }
 

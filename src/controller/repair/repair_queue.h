@@ -87,7 +87,7 @@ struct RepairItem {
   bool has_progress = false;     // The running task has reported a completed read.
   MachineId stealing_machine{};  // It had no urgent work left, and runs the next task.
   uint32_t failure_count = 0;
-  uint32_t scrub_attempt_index = 0;  // While is_scrub_due.
+  std::optional<size_t> scrub_executor_index;  // While is_scrub_due.
   TimePoint retry_time;
 
   // Derived from the above and from the disks.
@@ -141,8 +141,8 @@ class RepairQueue {
   void add_damage(const Range& range, const RangeDamage& damage, uint64_t record_id = 0);
   // As above, for each range that overlaps the interval.
   void add_interval_damage(Interval interval, const RangeDamage& damage, uint64_t record_id = 0);
-  // attempt_index counts the earlier scrubs of the range that have not reached every member.
-  void add_scrub(const Range& range, uint32_t attempt_index);
+  // The layout member at executor_index runs it, unless the range has other work.
+  void add_scrub(const Range& range, std::optional<size_t> executor_index);
   // Copies fragments to targets, which has DiskId{} where one stays. Does nothing if the range needs other work.
   void add_copies(const Range& range, const Layout& targets, uint64_t stored_bytes);
 

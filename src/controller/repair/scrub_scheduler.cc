@@ -26,7 +26,7 @@ Task<Result<>> ScrubScheduler::load() {
     wait_start_time_ -= 1s * cursor.waited_seconds();
     position_ = cursor.position();
     for (int index = 0; index + 1 < cursor.pending_intervals_size(); index += 2) {
-      pending_[cursor.pending_intervals(index)].last = cursor.pending_intervals(index + 1);
+      pending_[cursor.pending_intervals(index)] = {.last = cursor.pending_intervals(index + 1), .attempt_count = 1};
     }
   }
   co_return {};
@@ -46,7 +46,9 @@ Task<> ScrubScheduler::run() {
     start_pending_scrubs();
     for (const Range& range : map.list_ranges(position_, interval / range_interval)) {
       if (!has_task_slot() || pending_.size() >= kMaxPendingCount) break;
-      start_scrub(range.first, pending_.try_emplace(range.first, PendingScrub{.last = range.last}).first->second);
+      PendingScrub& pending = pending_.try_emplace(range.first, PendingScrub{.last = range.last}).first->second;
+      pending.verified_disks = {};
+      start_scrub(range.first, pending);
       position_ = range.last + 1;
       if (range.last == UINT32_MAX) context_.runtime.count_event("repair.scrub_pass_finished");
     }
@@ -90,7 +92,29 @@ void ScrubScheduler::start_scrub(RingPosition first, PendingScrub& pending) {
   if (awaits_item || assess_range(range, context_.disks).silent.any()) return;
   if (pending.attempt_count > 0) context_.runtime.count_event("repair.scrub_repeated");
   pending.retry_time = context_.runtime.now() + 1s * (1 << std::min(pending.attempt_count, kMaxBackoffExponent));
-  queue_.add_scrub(range, pending.attempt_count++);
+  queue_.add_scrub(range, choose_executor(range, pending));
+  ++pending.attempt_count;
+}
+
+FragmentSet ScrubScheduler::find_unverified_members(const Layout& layout, const PendingScrub& pending) const {
+  FragmentSet members;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    members[index] = pending.verified_disks[index] != layout[index] &&
+                     context_.disks.get_disk(layout[index]).state != wire::DISK_FAILED;
+  }
+  return members;
+}
+
+// A node always reaches its own disk, so an unverified member runs the repetition. Every second one runs anywhere,
+// because this controller may not reach that member. The choice is random, so that a new leader does not repeat it.
+std::optional<size_t> ScrubScheduler::choose_executor(const Range& range, const PendingScrub& pending) {
+  if (pending.attempt_count == 0) return std::nullopt;
+  const FragmentSet unverified = find_unverified_members(range.layout, pending);
+  std::vector<size_t> candidates;
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    if (unverified[index] || unverified.none() || pending.attempt_count % 2 == 0) candidates.push_back(index);
+  }
+  return candidates[context_.runtime.generate_random() % candidates.size()];
 }
 
 void ScrubScheduler::record_result(const wire::ReconcileRequest& request, const wire::ReconcileResponse& response) {
@@ -98,12 +122,15 @@ void ScrubScheduler::record_result(const wire::ReconcileRequest& request, const 
   if (!request.scrub() || pending == pending_.end() || pending->second.last > request.range().last()) return;
   if (response.has_more_unrecoverable_chunks()) return;
   const FragmentSet complete(response.complete_mask());
-  for (int index = 0; index < request.range().layout_size(); ++index) {
-    const uint32_t disk = request.range().layout(index);
-    if (context_.disks.get_disk(DiskId{disk}).state == wire::DISK_FAILED) continue;
-    if (!complete[index] || std::ranges::count(response.unreachable_disks(), disk) != 0) return;
+  const FragmentSet verified(response.verified_mask());
+  Layout layout{};
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    const uint32_t disk = request.range().layout(static_cast<int>(index));
+    layout[index] = DiskId{disk};
+    if (verified[index] || (complete[index] && std::ranges::count(response.unreachable_disks(), disk) == 0))
+      pending->second.verified_disks[index] = layout[index];
   }
-  pending_.erase(pending);
+  if (find_unverified_members(layout, pending->second).none()) pending_.erase(pending);
 }
 
 void ScrubScheduler::store_cursor() {

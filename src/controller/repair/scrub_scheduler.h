@@ -1,7 +1,7 @@
 // Passes over all ranges once per scrub_period, and has the repair queue scrub each.
 //
-// Invariant: a range that the cursor has passed stays pending, also in the stored cursor, until a task has verified its
-// fragments on every disk that has not failed.
+// Invariant: a range that the cursor has passed stays pending, also in the stored cursor, until its fragments are
+// verified on every disk that has not failed. That may take several tasks, since no node may reach all of those disks.
 #pragma once
 
 #include <map>
@@ -24,11 +24,14 @@ class ScrubScheduler {
     RingPosition last = 0;
     TimePoint retry_time{};
     uint32_t attempt_count = 0;
+    Layout verified_disks{};  // In this term and this pass.
   };
 
   bool has_task_slot() const;
   void start_pending_scrubs();
   void start_scrub(RingPosition first, PendingScrub& pending);
+  FragmentSet find_unverified_members(const Layout& layout, const PendingScrub& pending) const;
+  std::optional<size_t> choose_executor(const Range& range, const PendingScrub& pending);
   Task<> store_cursor_periodically();
   void store_cursor();
 

@@ -82,7 +82,11 @@ Task<Result<>> RepairTask::repair_range() {
     unrecoverable_chunks_.clear();
     co_return {};
   }
-  if (is_scrub_ && !unwritable_.all()) CO_RETURN_IF_ERROR(co_await repair_damaged_chunks(inventory));
+  if (is_scrub_ && !unwritable_.all()) {
+    CO_RETURN_IF_ERROR(co_await repair_damaged_chunks(inventory));
+  } else if (is_scrub_ && scope_->traffic_class == wire::TRAFFIC_SCRUB) {
+    CO_RETURN_IF_ERROR(co_await verify_listed_members(inventory));
+  }
   if (unrecoverable_chunks_.empty()) co_return {};
 
   // A chunk that was being written or deleted during the listing looks unrecoverable.
@@ -140,8 +144,30 @@ Task<Result<>> RepairTask::repair_damaged_chunks(const RangeInventory& inventory
   for (const auto& entry : inventory.chunks) {
     if (findings.damaged_chunks.contains(entry.first)) damaged.chunks.insert(entry);
   }
-  scrub_chunks_.merge(findings.damaged_chunks);
+  for (const ChunkId& id : findings.damaged_chunks | std::views::keys) scrub_chunks_.insert(id);
   co_return co_await repair_chunks(damaged);
+}
+
+// The damage is reported, so that it counts against the redundancy until another task can repair it.
+Task<Result<>> RepairTask::verify_listed_members(const RangeInventory& inventory) {
+  const ScrubFindings findings = co_await scrub_range(context_, range_, scope_->disks, inventory);
+  // A fragment that was deleted during the scrub seems damaged.
+  RangeInventory current;
+  if (!findings.damaged_chunks.empty()) {
+    CO_ASSIGN_OR_RETURN(current, co_await list_range(true));
+  }
+  for (size_t index = 0; index < kFragmentCount; ++index) {
+    const DiskId disk = range_.layout[index];
+    verified_[index] = inventory.fenced_disks.contains(disk) && !findings.unreachable_disks.contains(disk);
+    for (const auto& [id, fragments] : findings.damaged_chunks) {
+      if (!fragments[index]) continue;
+      if (!current.fenced_disks.contains(disk)) verified_.reset(index);
+      const auto chunk = current.chunks.find(id);
+      if (chunk != current.chunks.end() && std::ranges::count(chunk->second.holders | std::views::keys, disk) != 0)
+        corrupt_.set(index);
+    }
+  }
+  co_return {};
 }
 
 Task<Result<>> RepairTask::repair_chunks(const RangeInventory& inventory) {
@@ -307,6 +333,7 @@ wire::ReconcileResponse RepairTask::make_response() const {
   const FragmentSet unfinished = ~complete;
   response.set_damaged_mask(((missing | corrupt_) & unfinished).to_ulong());
   response.set_has_corrupt_fragment((corrupt_ & unfinished).any() || has_corrupt_unrecoverable_chunk_);
+  response.set_verified_mask(verified_.to_ulong());
   response.set_written_bytes(written_bytes_);
   return response;
 }

@@ -39,6 +39,7 @@ class RepairTask {
   Task<Result<RangeInventory>> list_range(bool includes_all_disks);
   Task<Result<>> repair_range();
   Task<Result<>> repair_damaged_chunks(const RangeInventory& inventory);
+  Task<Result<>> verify_listed_members(const RangeInventory& inventory);
   size_t count_unimpaired_sources(const std::set<DiskId>& disks) const;
   // Returns false if it stopped because the listed disks no longer suffice without an impaired one.
   Task<Result<bool>> repair_from_unimpaired_sources(const RangeInventory& inventory);
@@ -62,6 +63,7 @@ class RepairTask {
   FragmentSet unwritable_;  // The layout member is not fenced, or a write to it has failed.
   FragmentSet missing_;     // A fragment was found missing on the layout member.
   FragmentSet corrupt_;
+  FragmentSet verified_;  // By a scrub that could not repair.
   bool has_corrupt_unrecoverable_chunk_ = false;
   bool is_superseded_ = false;
   bool is_relisting_ = false;

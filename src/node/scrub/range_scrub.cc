@@ -9,7 +9,7 @@ namespace {
 constexpr int kChunksPerRequest = 8;
 
 Task<Result<>> scrub_member(RepairContext& context, const DiskDirectory& disks, DiskId disk, size_t fragment_index,
-                            const RangeInventory& inventory, std::set<ChunkId>& damaged_chunks) {
+                            const RangeInventory& inventory, std::map<ChunkId, FragmentSet>& damaged_chunks) {
   const auto is_member_copy = [&](const auto& holder) { return holder.first == disk && holder.second[fragment_index]; };
   for (auto next = inventory.chunks.begin(); next != inventory.chunks.end();) {
     wire::ScrubFragmentsRequest request;
@@ -23,7 +23,7 @@ Task<Result<>> scrub_member(RepairContext& context, const DiskDirectory& disks, 
                         co_await context.get_rpc().call(
                             kScrubFragments, disks.at(disk).address(), request,
                             {.timeout = context.get_settings().transfer_timeout, .channel = Channel::kBackground}));
-    for (const wire::ChunkId& id : reply.body.damaged_chunks()) damaged_chunks.insert(from_wire(id));
+    for (const wire::ChunkId& id : reply.body.damaged_chunks()) damaged_chunks[from_wire(id)].set(fragment_index);
   }
   co_return {};
 }

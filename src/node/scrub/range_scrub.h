@@ -6,7 +6,7 @@
 namespace strew {
 
 struct ScrubFindings {
-  std::set<ChunkId> damaged_chunks;
+  std::map<ChunkId, FragmentSet> damaged_chunks;
   std::set<DiskId> unreachable_disks;  // They have not verified all of their fragments.
 };
 
