@@ -7,6 +7,6 @@
 **Fix.** [Markers](rolled-back-disks-discarded-a-write.md) tell which batches were never acknowledged. If such a batch cannot get its spares, the journal ends before it.
 A batch with a marker has had 10 slices, like any acknowledged write. Waiting for space was rejected, because only the adoption frees any.
 
-**What remains.** A self-contained batch on fewer than 5 full machines is kept unless 3 disks that have not restarted lack it.
+**What remained.** A self-contained batch on fewer than 5 full machines was kept unless 3 disks that had not restarted lacked it. It is now [left undecided](unprotected-batch-was-served-on-full-disks.md).
 
 **Cost.** None. **Test:** `BatchWithoutSpaceForSparesIsKeptOnlyIfItMayHaveBeenAcknowledged`.

@@ -8,7 +8,7 @@ From its fourth attempt on, a scrub now moves to the next member. `ScrubThatMiss
 
 Wrong guesses: that the scrub's cursor had stalled, that the node still avoided the disk as late, and that the new repair writes on bulk threads had failed. Two added log lines showed the connect timeouts.
 
-Still open: a new leader counts the attempts from 0, slow members are no executors, and one executor must reach all members.
+That left three gaps, which [a later fix](scrub-needed-one-executor-for-all-members.md) closed: a new leader counted the attempts from 0, slow members were no executors, and one executor had to reach all members.
 
 ## Seed 255 of the same run
 
