@@ -437,7 +437,8 @@ size_t Journal::count_max_unconfirmed_slices() const {
     size_t unconfirmed_count = kFragmentCount;
     size_t down_count = 0;
     for (const Attempt& attempt : batch->attempts) {
-      unconfirmed_count = std::min(unconfirmed_count, count_missing_slices({.lane = attempt.lane, .durable = attempt.durable.get_indexes()}));
+      unconfirmed_count = std::min(
+          unconfirmed_count, count_missing_slices({.lane = attempt.lane, .durable = attempt.durable.get_indexes()}));
       down_count = std::max(down_count, count_missing_slices({.lane = attempt.lane, .durable = FragmentSet().set()}));
     }
     max_count = std::max(max_count, std::min(unconfirmed_count, kFragmentCount - kWriteQuorum + down_count));

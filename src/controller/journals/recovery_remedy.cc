@@ -49,7 +49,9 @@ std::string describe_recovery_remedy(const wire::JournalRecord& journal, const D
   }
   if (journal.undecided_count() == 0) return "";
   const std::set<std::string> awaited_disks = list_awaited_disks(journal, disks, /*is_fencing=*/false);
-  if (awaited_disks.empty()) return "; its last writes are undecided: check that this gateway reaches every node, and that their disks have space";
+  if (awaited_disks.empty())
+    return "; its last writes are undecided: check that this gateway reaches every node, and that their disks have "
+           "space";
   return "; its last writes are undecided, and their blocks wait for " + describe_awaited_disks(awaited_disks);
 }
 

@@ -52,7 +52,8 @@ Task<Result<RecoveredJournal>> JournalRecovery::recover() {
   }
   const TimePoint undecided_deadline = services_.runtime.now() + kUndecidedDelay;
   while (true) {
-    const RecoveryDecision decision = defer_unprotected_batches(evidence_, limit_min_end(evidence_, decide_recovery(evidence_)));
+    const RecoveryDecision decision =
+        defer_unprotected_batches(evidence_, limit_min_end(evidence_, decide_recovery(evidence_)));
     const bool is_outdated = returned_max_end_ == UINT64_MAX || returned_scan_number_ != scanner_->get_scan_number();
     const bool is_new = decision.is_decided || !returned_max_end_ || (is_outdated && decision.undecided_end);
     const TimePoint deadline = is_new ? undecided_deadline : kNoDeadline;

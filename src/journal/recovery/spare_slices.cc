@@ -69,7 +69,8 @@ bool needs_spares(const JournalEvidence& evidence, uint64_t sequence) {
 }
 
 // Prefers a disk that has not failed a write, then the machine with the fewest slices, then the rarest index.
-std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint64_t sequence, bool includes_full_members = false) {
+std::optional<SpareWrite> choose_for_batch(const JournalEvidence& evidence, uint64_t sequence,
+                                           bool includes_full_members = false) {
   IndexesByMachine stored = find_stored_indexes(evidence, sequence);
   const BatchSlices& batch = evidence.batches.at(sequence);
   const bool is_low_rate = batch.get_header().is_low_rate;
