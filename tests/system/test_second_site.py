@@ -5,6 +5,8 @@ import itertools
 import json
 import os
 import random
+import shlex
+import shutil
 import signal
 import struct
 import subprocess
@@ -381,3 +383,35 @@ def test_images_are_imported_and_exported(start_cluster, tmp_path, transport):
     cluster.run_command("volume", "import", "vm4", tmp_path / "overlay.qcow2", "--format", "qcow2")
     assert read_volume(cluster, "vm4") == read_volume(cluster, "vm2")
     assert list_volume_names(cluster) == ["vm2", "vm3", "vm4"] and raw_path.read_bytes() == content
+
+
+@pytest.mark.parametrize("disturbance", ["fence", "interrupt"])
+def test_disturbed_export_leaves_no_snapshot_and_no_partial_file(cluster, tmp_path, disturbance):
+    cluster.create_volume("vm1", MIB)
+    write_volume(cluster, "vm1", b"x" * MIB)
+    output_directory, wrapper_path = tmp_path / "output", tmp_path / "nbdcopy"
+    output_directory.mkdir()
+    fence_command = shlex.join(map(str, make_command(cluster, "volume", "fence", "vm1")))
+    wrapper_path.write_text(f'#!/bin/sh\n{shutil.which("nbdcopy")} "$@" && {fence_command}\n')
+    wrapper_path.chmod(0o755)
+    command = make_command(cluster, "volume", "export", "vm1", output_directory / "vm1.raw")
+    if disturbance == "fence":
+        run_tool(*command, env=os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"})
+        assert (output_directory / "vm1.raw").read_bytes() == b"x" * MIB
+    else:
+        # The fifth call is the ping that follows the creation of the snapshot.
+        result = subprocess.run(["env", "--default-signal=INT", "strace", "-o", os.devnull,
+                                 "-e", "inject=sendto:signal=INT:when=5", *command], capture_output=True)
+        assert result.returncode != 0 and list(output_directory.iterdir()) == []
+    assert list_snapshot_names(cluster, "vm1") == []
+
+
+def test_import_under_the_name_of_a_foreign_volume_leaves_nothing(cluster, tmp_path):
+    cluster.run_command("tenant", "create", "acme")
+    token = cluster.api.post("/v1/tokens", {"name": "acme", "role": "volumes", "tenant": "acme"})["token"]
+    cluster.create_volume("vm1", MIB)
+    (tmp_path / "image.raw").write_bytes(b"x" * MIB)
+    result = subprocess.run(make_command(cluster, "volume", "import", "vm1", tmp_path / "image.raw"),
+                            env=os.environ | {"STREW_TOKEN": token}, capture_output=True)
+    assert result.returncode == 1 and b"already exists" in result.stderr, result.stderr
+    assert list_volume_names(cluster) == ["vm1"]

@@ -24,7 +24,20 @@ namespace {
 // Of `qemu-img check`, for clusters that are allocated and unused.
 constexpr int kLeakedClustersExitCode = 3;
 
-// Returns the program's standard output. Ctrl-C ends only the program, so that the caller cleans up.
+volatile std::sig_atomic_t is_interrupted = 0;
+
+// From here on, the first SIGINT fails the running or the next program, so that the caller cleans up. A second one ends
+// the process.
+void defer_interrupt() {
+  struct sigaction action = {};
+  sigaction(SIGINT, nullptr, &action);
+  if (action.sa_handler == SIG_IGN) return;
+  action.sa_handler = [](int) { is_interrupted = 1; };
+  action.sa_flags = static_cast<int>(SA_RESTART | SA_RESETHAND);
+  sigaction(SIGINT, &action, nullptr);
+}
+
+// Returns the program's standard output.
 Result<std::string> run_program(std::vector<std::string> arguments, int tolerated_exit_code = 0) {
   std::vector<char*> pointers(arguments.size() + 1);
   std::ranges::transform(arguments, pointers.begin(), [](std::string& argument) { return argument.data(); });
@@ -39,10 +52,11 @@ Result<std::string> run_program(std::vector<std::string> arguments, int tolerate
     return make_system_error(ErrorCode::kUnavailable, "run", arguments[0] + " (install qemu-utils and libnbd-bin)",
                              error_number);
   }
-  const auto previous_handler = std::signal(SIGINT, SIG_IGN);
+  // A terminal sends a later SIGINT to the program too.
+  if (is_interrupted != 0) kill(pid, SIGINT);
   int status = -1;
   waitpid(pid, &status, 0);
-  (void)std::signal(SIGINT, previous_handler);
+  if (is_interrupted != 0) return make_error(ErrorCode::kUnavailable, "interrupted");
   if (status != 0 && status != W_EXITCODE(tolerated_exit_code, 0))
     return make_error(ErrorCode::kUnavailable, "{} failed", arguments[0]);
   return read_text_file(fmt::format("/dev/fd/{}", output.get()));
@@ -133,20 +147,29 @@ Result<> import_volume(const Config& config, const TransferOptions& options, Out
   ASSIGN_OR_RETURN(const ImageLock lock, ImageLock::acquire(path));
   ASSIGN_OR_RETURN(const Json image, inspect_image(path, options.file_format));
   const uint64_t size_bytes = (get_count(image, "virtual-size") + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
-  ASSIGN_OR_RETURN(RemoteVolume volume,
-                   RemoteVolume::create(site, fmt::format("import-{}-{}", std::time(nullptr), getpid()), size_bytes));
+  defer_interrupt();
+  const std::string scratch_name = fmt::format("import-{}-{}", std::time(nullptr), getpid());
+  Result<RemoteVolume> created = RemoteVolume::create(site, scratch_name, size_bytes);
+  if (is_outcome_unknown(created))
+    (void)site.api.call_for_volume("DELETE", "volumes", scratch_name, {{"permanent", true}});
+  ASSIGN_OR_RETURN(RemoteVolume volume, std::move(created));
   const auto fill_volume = [&]() -> Result<> {
     ASSIGN_OR_RETURN(const std::string uri, volume.get_uri());
     RETURN_IF_ERROR(copy_content({"[", "qemu-nbd", "--read-only", "-f", get_text(image, "format"), path, "]", uri}));
     return lock.check_unchanged();
   };
-  if (Result<> filled = fill_volume(); !filled) {
-    (void)volume.remove(/*is_permanent=*/true);
-    return filled;
+  Result<> result = fill_volume();
+  if (result) {
+    result = volume.rename(options.volume_name);
+    if (is_outcome_unknown(result)) {
+      return make_error(ErrorCode::kUnavailable, "{}: the content is in volume {} or {}", result.error().message,
+                        scratch_name, options.volume_name);
+    }
   }
-  if (const Result<> renamed = volume.rename(options.volume_name); !renamed)
-    return make_error(renamed.error().code, "{}: the content is in volume {}", renamed.error().message,
-                      volume.get_name());
+  if (!result) {
+    (void)volume.repeat_after_fences([&] { return volume.remove(/*is_permanent=*/true); });
+    return result;
+  }
   print_object(format, {{"imported", options.volume_name}, {"size_bytes", size_bytes}});
   return {};
 }
@@ -161,14 +184,20 @@ Result<> export_volume(const Config& config, const TransferOptions& options, Out
   const std::string volume_name = strip_snapshot_name(options.volume_name);
   RemoteVolume::Site site{config, options.gateway_name};
   ASSIGN_OR_RETURN(RemoteVolume volume, RemoteVolume::find(site, volume_name));
+  defer_interrupt();
   if (volume_name != options.volume_name) {
     RETURN_IF_ERROR(write_image(volume, options.volume_name.substr(volume_name.size() + 1), path, file_format));
   } else {
     const std::string snapshot_name = fmt::format("export-{}-{}", std::time(nullptr), getpid());
-    RETURN_IF_ERROR(volume.create_snapshot(snapshot_name));
-    const Result<> written = write_image(volume, snapshot_name, path, file_format);
-    const Result<> deleted = volume.delete_snapshot(snapshot_name);
-    RETURN_IF_ERROR(written ? deleted : written);
+    const Result<> created = volume.create_snapshot(snapshot_name);
+    if (!is_outcome_unknown(created)) RETURN_IF_ERROR(created);
+    const Result<> written = created ? write_image(volume, snapshot_name, path, file_format) : created;
+    const Result<> deleted = volume.repeat_after_fences([&] { return volume.delete_snapshot(snapshot_name); });
+    RETURN_IF_ERROR(written);
+    if (!deleted && !has_error(deleted, ErrorCode::kNotFound)) {
+      return make_error(deleted.error().code, "{} is complete, but snapshot {} may remain: {}", path, snapshot_name,
+                        deleted.error().message);
+    }
   }
   print_object(format, {{"exported", options.volume_name}, {"file", path}, {"format", file_format}});
   return {};

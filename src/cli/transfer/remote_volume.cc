@@ -39,6 +39,19 @@ Result<> RemoteVolume::update(Result<Json> description) {
   return {};
 }
 
+Result<> RemoteVolume::repeat_after_fences(const std::function<Result<>()>& request) {
+  while (true) {
+    Result<> result = request();
+    if (!has_error(result, ErrorCode::kNotFound)) return result;
+    // The volume may have another name by now.
+    ASSIGN_OR_RETURN(const Json volumes, site_->api.get("/v1/volumes"));
+    const auto current = std::ranges::find(volumes, get_count(description_, "id"),
+                                           [](const Json& volume) { return get_count(volume, "id"); });
+    if (current == volumes.end() || get_text(*current, "export_name") == get_export_name()) return result;
+    description_ = *current;
+  }
+}
+
 Result<> RemoteVolume::rename(const std::string& new_name) {
   return update(call("POST", "volumes", "/rename", {{"name", new_name}}));
 }

@@ -1,7 +1,7 @@
 // One volume, as the commands that copy content see it.
 //
-// Invariant: every request names the volume by its export name. So it fails after a fence, and never reaches another
-// volume that has taken the name.
+// Invariant: every request names the volume by its export name. So it fails after a fence, unless it is repeated with
+// repeat_after_fences, and never reaches another volume that has taken the name.
 #pragma once
 
 #include "cli/api_client.h"
@@ -31,6 +31,8 @@ class RemoteVolume {
   std::string get_name() const { return get_text(description_, "name"); }
   uint64_t get_size_bytes() const { return get_count(description_, "size_bytes"); }
 
+  // Calls request again, with the volume's present export name, for as long as a fence makes it fail.
+  Result<> repeat_after_fences(const std::function<Result<>()>& request);
   Result<> rename(const std::string& new_name);
   Result<> fence();
   Result<> remove(bool is_permanent);
@@ -55,6 +57,12 @@ class RemoteVolume {
   Json description_;
   std::vector<FileDescriptor> key_files_;
 };
+
+// Whether a request has failed, and may have taken effect nevertheless.
+template <typename T>
+bool is_outcome_unknown(const Result<T>& result) {
+  return has_error(result, ErrorCode::kUnavailable) || has_error(result, ErrorCode::kTimeout);
+}
 
 // Returns null if no element of snapshots has this value in the field.
 const Json* find_snapshot_by(const Json& snapshots, const char* field_name, const std::string& value);

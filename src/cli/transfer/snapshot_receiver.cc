@@ -127,7 +127,7 @@ Result<> SnapshotReceiver::commit(const RemoteVolume& volume) {
        std::this_thread::sleep_for(kCommitRetryDelay)) {
     const Result<Json> reply = site_.api.call("POST", path, {{"id", id_}});
     if (reply) return {};
-    if (!has_error(reply, ErrorCode::kUnavailable) || std::chrono::steady_clock::now() >= deadline)
+    if (!is_outcome_unknown(reply) || std::chrono::steady_clock::now() >= deadline)
       return std::unexpected(reply.error());
   }
 }
