@@ -5,6 +5,9 @@ set -euo pipefail
 
 commit=$1
 output_directory=$(realpath --canonicalize-missing "$2")
+mkdir -p "$output_directory"
+exec 9< "$output_directory"
+flock 9  # Several tests may need it at once.
 [[ ! -x $output_directory/strew ]] || exit 0
 
 source_directory=$output_directory/source

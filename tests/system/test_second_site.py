@@ -1,6 +1,7 @@
 """`snapshot send` and `receive`, `volume import` and `export`, and the commands of docs/second-site.md."""
 
 import contextlib
+import dataclasses
 import itertools
 import json
 import os
@@ -14,9 +15,11 @@ import time
 
 import pytest
 
-from bench.local_cluster import BLOCK_BYTES, KIB, MIB, open_processes, wait_until
+from bench.local_cluster import (BINARY_DIRECTORY, BLOCK_BYTES, KIB, MIB, REPOSITORY_ROOT, ClusterShape, open_processes,
+                                 run_local_cluster, wait_until)
 from manual import read_shell_block, run_shell_block
 from support import assert_refused, connect_nbd, run_in_background, run_tool
+from test_upgrade import PREVIOUS_RELEASE
 from volume_content import open_volume, read_volume
 from volume_io import write_volume
 
@@ -415,3 +418,26 @@ def test_import_under_the_name_of_a_foreign_volume_leaves_nothing(cluster, tmp_p
                             env=os.environ | {"STREW_TOKEN": token}, capture_output=True)
     assert result.returncode == 1 and b"already exists" in result.stderr, result.stderr
     assert list_volume_names(cluster) == ["vm1"]
+
+
+@pytest.mark.long
+@pytest.mark.timeout(3600)
+def test_killed_receive_of_the_previous_release_is_undone_during_the_upgrade(strew_binary, data_directory):
+    release_directory = BINARY_DIRECTORY.parent / PREVIOUS_RELEASE
+    run_tool(REPOSITORY_ROOT / "scripts/build_release.sh", PREVIOUS_RELEASE, release_directory)
+    with run_local_cluster(release_directory / "strew", data_directory / "cluster", ClusterShape()) as old:
+        new = dataclasses.replace(old, binary=strew_binary)
+        stream, state = prepare_increment(old), get_state(old, "copy")
+        for role in ("controller", "node", "gateway"):
+            with run_stalled_receiver(old, "copy", stream):
+                wait_until(lambda: "copy.receiving.new" in list_volume_names(old), "the receiver writes")
+            assert new.query_object("snapshot", "receive", "copy", "--abort")["was_interrupted"]
+            assert b"upgrade finalize" in try_receive(new, "copy", stream).stderr
+            assert get_state(new, "copy") == state
+            new.restart_processes(list(old.get_pids(role)), signal.SIGTERM)
+            new.wait_for_health("ok")
+        with run_stalled_receiver(old, "copy", stream):
+            wait_until(lambda: "copy.receiving.new" in list_volume_names(old), "the receiver writes")
+        wait_until(lambda: new.try_command("upgrade", "finalize").returncode == 0, "the upgrade is finalized")
+        receive_stream(new, "copy", stream)
+        assert get_state(new, "copy") == get_state(new, "source")

@@ -19,7 +19,7 @@ Result<> ReceiveCatalog::check_active(const Volume& volume, const std::string& i
   const stored::Receive& receive = volume.durable.receive();
   if (volume.is_receiving() && receive.id() == id && !receive.is_aborted()) return {};
   return make_error(ErrorCode::kConflict, "receive {} of volume {} was aborted, or has ended", id,
-                    volume.get_record().name());
+                    volume.is_receiving() ? receive.volume_name() : volume.get_record().name());
 }
 
 Result<> ReceiveCatalog::check_temporary_name(const std::string& name) const {
