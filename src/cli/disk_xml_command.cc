@@ -28,6 +28,8 @@ Result<std::string> format_nbd_elements(const Config& config, const VhostOptions
                                : fmt::format("name='{}' port='{}'", escape_xml_attribute(address.host), address.port);
   // A certificate cannot name a unix socket.
   const char* tls = !endpoint.has_tls ? "" : address.is_unix() ? " tls='yes' tlsHostname='localhost'" : " tls='yes'";
+  // A controller of release 0.3.0 has only the second.
+  const char* name_field = volume.contains("guest_export_name") ? "guest_export_name" : "export_name";
   return fmt::format(
       "<disk type='network' device='disk'>\n"
       "  <driver name='qemu' type='raw' cache='none' discard='unmap' detect_zeroes='unmap' error_policy='stop' "
@@ -36,7 +38,7 @@ Result<std::string> format_nbd_elements(const Config& config, const VhostOptions
       "    <host {}/>\n"
       "  </source>\n"
       "  <blockio physical_block_size='4096'/>\n",
-      escape_xml_attribute(get_text(volume, "export_name")), tls, host);
+      escape_xml_attribute(get_text(volume, name_field)), tls, host);
 }
 
 Result<std::string> format_vhost_elements(const Config& config, const VhostOptions& options) {

@@ -29,8 +29,8 @@ Result<Json> make_limit_fields(const VolumeOptions& options) {
 Result<> print_changed_volume(const Result<Json>& reply, OutputFormat format) {
   if (!reply || format == OutputFormat::kJson) return print_reply(reply, format);
   Json summary = Json::object();
-  for (const char* name : {"name", "id", "size_bytes", "export_name", "tenant", "iops_limit", "bandwidth_limit_bytes",
-                           "waits_without_limit", "parent_volume", "parent_snapshot"}) {
+  for (const char* name : {"name", "id", "size_bytes", "export_name", "guest_export_name", "tenant", "iops_limit",
+                           "bandwidth_limit_bytes", "waits_without_limit", "parent_volume", "parent_snapshot"}) {
     const Json& value = get_field(*reply, name);
     if (!value.is_null() && value != "" && value != false) summary[name] = value;
   }

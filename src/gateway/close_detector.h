@@ -15,6 +15,8 @@ class CloseDetector {
   virtual bool may_hide_close() const = 0;
   // Succeeds if the client's socket was open at some time after the call. Returns kSessionEnded if it is closed.
   virtual Task<Result<>> confirm_open() = 0;
+  // The last time at which confirm_open advanced, or waited briefly for something other than the client.
+  virtual TimePoint get_progress_time() const = 0;
 };
 
 }  // namespace strew

@@ -176,7 +176,7 @@ Task<> Gateway::save_state(wire::KeptThread& thread) {
   const TimePoint deadline = components.runtime.now() + kReleaseTimeout;
   const auto is_busy = [&] {
     return (components.owner != nullptr && components.owner->has_pending_handoffs()) ||
-           !components.router.get_expected_writes().is_empty();
+           components.router.get_expected_writes().has_write(components.runtime.now());
   };
   while (is_busy() && components.runtime.now() < deadline) co_await sleep_for(1ms);
   co_await sleep_for(kReplyFlushDelay);

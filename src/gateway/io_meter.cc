@@ -46,6 +46,7 @@ class IoMeter::MeteredSession final : public Session {
   }
 
   Task<Result<>> attach_client(const Socket& socket) override { return session_->attach_client(socket); }
+  Task<Result<>> make_exclusive() override { return session_->make_exclusive(); }
   wire::KeptSession save_session() const override { return session_->save_session(); }
   Task<Result<>> attach_kept_client(const Socket& socket, wire::KeptSession saved) override {
     return session_->attach_kept_client(socket, std::move(saved));

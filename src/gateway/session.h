@@ -41,6 +41,8 @@ class WriteSource {
 
   // Asks the client for the content, which is within the write's bounds.
   virtual Task<Result<WriteContent>> receive_write() = 0;
+  // When the client last delivered content, of this write or of one that it sends first.
+  virtual TimePoint get_progress_time() const = 0;
 };
 
 // One client connection's access to one volume. Requests may run concurrently, have any alignment, and are non-empty
@@ -58,6 +60,8 @@ class Session {
   // uses it to detect abandoned writes. Unless the client has closed it or has asked to disconnect when the session is
   // destroyed, the client is expected to reconnect. After an error the client must be refused.
   virtual Task<Result<>> attach_client(const Socket& /*socket*/) { co_return {}; }
+  // Precedes attach_client. Once an exclusive session that became so later has written, a write ends this one.
+  virtual Task<Result<>> make_exclusive() { co_return {}; }
   // For a reload: what the successor needs to open the same content.
   virtual wire::KeptSession save_session() const { return {}; }
   // As attach_client, for a client that was attached to the saved session.

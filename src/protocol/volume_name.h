@@ -21,6 +21,9 @@ Result<> validate_volume_reference(const std::string& name);
 // Returns the volume name in an export name, and a volume name as it is.
 inline std::string strip_export_suffix(const std::string& name) { return name.substr(0, name.find(kExportSeparator)); }
 
+// An NBD export name with this suffix admits one writing connection. No other name has a '+'.
+inline constexpr std::string_view kExclusiveSuffix = "+exclusive";
+
 // Separates the volumes of a group snapshot.
 inline constexpr char kGroupSeparator = ',';
 inline constexpr size_t kMaxGroupVolumeCount = 32;

@@ -32,10 +32,6 @@ Record make_zeros_record(const WriteRequest& request) {
   return record;
 }
 
-bool is_cluster_full(VolumeContext& context) {
-  return has_error(context.services.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace);
-}
-
 // A trim must work on a full cluster, so it needs no chunk space and may use twice the journal's limit. A partial trim
 // frees nothing, so it gets only a part of the reserve of flushes.
 Result<> check_admission(VolumeContext& context, WriteKind kind) {
@@ -101,7 +97,9 @@ Task<Result<>> wait_for_admission(Volume& volume, WriteKind kind, TimePoint dead
 }
 
 // Submits the record before its first suspension.
-Task<Result<>> commit_client_write(Volume& volume, Record record, RequestWindow::Permit permit, TimePoint deadline) {
+Task<Result<>> commit_client_write(Volume& volume, Record record, RequestWindow::Permit permit, TimePoint deadline,
+                                   WritePart& part) {
+  part.state = WritePart::State::kStarted;
   ClosedLoopDetector& detector = volume.get_closed_loop_detector();
   const TimePoint submit_time = volume.get_runtime().now();
   detector.record_write(submit_time);
@@ -126,7 +124,7 @@ Task<RequestWindow::Permit> wait_for_window(Volume& volume, uint64_t size_bytes,
   co_return permit;
 }
 
-Task<Result<>> write_to_journal(Volume& volume, Record record, TimePoint deadline) {
+Task<Result<>> write_to_journal(Volume& volume, Record record, TimePoint deadline, WritePart& part) {
   VolumeContext& context = volume.get_context();
   const WriteKind kind = record.type == RecordType::kData ? WriteKind::kData : WriteKind::kTrim;
   RequestWindow::Permit permit;
@@ -137,22 +135,25 @@ Task<Result<>> write_to_journal(Volume& volume, Record record, TimePoint deadlin
   if (volume.get_runtime().now() >= deadline || !check_admission(context, kind)) {
     CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, kind, deadline));
   }
-  co_return co_await commit_client_write(volume, std::move(record), std::move(permit), deadline);
+  co_return co_await commit_client_write(volume, std::move(record), std::move(permit), deadline, part);
 }
 
-Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, WriteRequest request, TimePoint deadline) {
+Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, WriteRequest request, TimePoint deadline,
+                              WritePart& part) {
   const auto block_count = static_cast<int64_t>(blocks.get_count());
   add_queued_blocks(volume, block_count);
   const ScopeExit leave_queue([&] { add_queued_blocks(volume, -block_count); });
   while (true) {
     CO_RETURN_IF_ERROR(co_await wait_for_admission(volume, WriteKind::kData, deadline));
     const TimePoint start_time = volume.get_runtime().now();
+    part.state = WritePart::State::kStarted;
     const Result<uint64_t> sequence =
         co_await write_in_chunk_group(volume, blocks, request.data, make_tags(request), deadline);
     if (sequence) {
       co_return co_await volume.get_context().journal.wait_until_acknowledged(
           *sequence, postpone_deadline(deadline, start_time, volume.get_runtime().now()));
     }
+    part.state = WritePart::State::kUnstarted;
     if (volume.get_runtime().now() + kWriteRetryDelay >= deadline || has_error(sequence, ErrorCode::kSessionEnded)) {
       co_return std::unexpected(sequence.error());
     }
@@ -161,7 +162,7 @@ Task<Result<>> write_to_chunk(Volume& volume, BlockRange blocks, WriteRequest re
 }
 
 // Builds on the block's latest submitted content, with no suspension between that lookup and its own submission.
-Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoint deadline) {
+Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoint deadline, WritePart& part) {
   const uint64_t block = request.offset / kBlockBytes;
   while (volume.get_state().get_undecided().overlaps({block, block + 1}) &&
          volume.get_phase() != Volume::Phase::kClosed) {
@@ -193,7 +194,7 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
     const Extent& extent = std::get<Extent>(source);
     if (extent.kind == Extent::Kind::kZeros && request.data.empty()) {
       // The block stays a hole. The record orders this write after a pending trim.
-      co_return co_await commit_client_write(volume, make_zeros_record(request), {}, deadline);
+      co_return co_await commit_client_write(volume, make_zeros_record(request), {}, deadline, part);
     }
     if (extent == fetched_extent) break;
     permit = {};  // An unreadable block must not delay other writes.
@@ -221,24 +222,30 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
   }
   std::copy_n(request.data.data(), request.data.size(), target);
   Record record{.blocks = {block, block + 1}, .payload = merged, .tags = make_tags(request)};
-  co_return co_await commit_client_write(volume, std::move(record), std::move(permit), deadline);
+  co_return co_await commit_client_write(volume, std::move(record), std::move(permit), deadline, part);
 }
 
-Task<Result<>> write_part(Volume& volume, WriteRequest request, TimePoint deadline);
+Task<Result<>> write_part(Volume& volume, WriteRequest request, TimePoint deadline, WritePart& part);
 
-// True if an earlier attempt is undecided, and another write may have followed it or may do so before this one.
-bool may_repeat_undo_a_write(const VolumeState& state, const WriteRequest& request) {
-  const WriteTag tag = make_tags(request).front();
-  if (!state.has_submitted_write(make_tentative_id(tag))) return false;
-  const BlockRange blocks = get_touched_blocks(request.offset, request.size_bytes);
-  for (uint64_t block = blocks.first; block < blocks.end; ++block) {
-    if (!state.get_undecided().overlaps({block, block + 1})) return true;
-  }
+// For a repeat whose earlier attempt is undecided. No read has seen that attempt, so in the blocks that an acknowledged
+// write has replaced since, it counts as having preceded that write. Returns the other blocks, or nothing if they are
+// not adjacent, or if another undecided write may have followed it.
+std::optional<BlockRange> find_repeatable_blocks(const VolumeState& state, const WriteRequest& request) {
+  BlockSet undecided;
   uint32_t last_epoch = 0;
   for (const UndecidedBlocks::Entry& entry : state.get_undecided().get_entries()) {
-    if (entry.blocks.overlaps(blocks)) last_epoch = entry.source.epoch;
+    entry.blocks.visit_overlaps(get_touched_blocks(request.offset, request.size_bytes), [&](BlockRange blocks) {
+      undecided.add(blocks);
+      last_epoch = entry.source.epoch;
+    });
   }
-  return request.size_bytes < kBlockBytes || !state.has_submitted_write(make_last_write_id(tag, last_epoch));
+  const auto& intervals = undecided.get_intervals();
+  if (intervals.empty()) return BlockRange();
+  if (intervals.size() > 1 || request.size_bytes < kBlockBytes ||
+      !state.has_submitted_write(make_last_write_id(make_tags(request).front(), last_epoch))) {
+    return std::nullopt;
+  }
+  return BlockRange{intervals.begin()->first, intervals.begin()->second};
 }
 
 // True if an earlier attempt may have been applied although no tag has the ID of this one.
@@ -277,39 +284,52 @@ Task<Result<>> verify_unknown_attempt(Volume& volume, WriteRequest request, Time
   co_return {};
 }
 
-// The read waits for the decision, unless all of the blocks have been overwritten.
-Task<Result<>> repeat_after_decision(Volume& volume, WriteRequest request, TimePoint deadline) {
-  const Result<BufferChain> content = co_await read_volume(volume, request.offset, request.size_bytes, deadline);
-  if (!may_repeat_undo_a_write(volume.get_state(), request)) {
-    co_return co_await write_part(volume, std::move(request), deadline);
+Task<Result<>> submit_part(Volume& volume, WriteRequest request, TimePoint deadline, WritePart& part) {
+  if (request.size_bytes < kBlockBytes) return write_partial_block(volume, std::move(request), deadline, part);
+  const BlockRange blocks = get_touched_blocks(request.offset, request.size_bytes);
+  if (request.data.empty()) {
+    return write_to_journal(volume, make_zeros_record(request), deadline, part);
   }
-  co_return check_repeat_is_redundant(request, content);
+  if (request.size_bytes >= volume.get_context().settings.direct_write_bytes) {
+    return write_to_chunk(volume, blocks, std::move(request), deadline, part);
+  }
+  return write_to_journal(volume, {.blocks = blocks, .payload = std::move(request.data), .tags = make_tags(request)},
+                          deadline, part);
+}
+
+Task<Result<>> repeat_undecided_write(Volume& volume, WriteRequest request, TimePoint deadline, WritePart& part) {
+  const std::optional<BlockRange> blocks = find_repeatable_blocks(volume.get_state(), request);
+  if (!blocks) {
+    CO_RETURN_IF_ERROR(
+        co_await volume.wait_until_readable(get_touched_blocks(request.offset, request.size_bytes), deadline));
+    co_return co_await write_part(volume, std::move(request), deadline, part);
+  }
+  if (blocks->get_count() == 0) co_return {};
+  if (is_earlier_attempt_unknown(volume.get_state(), request)) {
+    co_return co_await verify_unknown_attempt(volume, std::move(request), deadline);
+  }
+  // Its record has the tag of the whole part.
+  WriteRequest rest = request.slice(blocks->first * kBlockBytes, blocks->get_count() * kBlockBytes);
+  rest.attempt->tag = request.attempt->tag;
+  rest.attempt->tag.id += make_tags(request).front().id - make_tags(rest).front().id;
+  co_return co_await submit_part(volume, std::move(rest), deadline, part);
 }
 
 // Requires a request within one block, or of whole blocks and at most one chunk of data.
-Task<Result<>> write_part(Volume& volume, WriteRequest request, TimePoint deadline) {
+Task<Result<>> write_part(Volume& volume, WriteRequest request, TimePoint deadline, WritePart& part) {
   const bool is_repeat = request.attempt && request.attempt->is_repeat;
   if (is_repeat && volume.get_state().has_submitted_write(make_tags(request).front().id)) {
     volume.get_runtime().count_event("volume.repeated_write_skipped");
     Journal& journal = volume.get_context().journal;
     return journal.wait_until_acknowledged(journal.get_last_sequence(), deadline);
   }
-  if (is_repeat && may_repeat_undo_a_write(volume.get_state(), request)) {
-    return repeat_after_decision(volume, std::move(request), deadline);
+  if (is_repeat && volume.get_state().has_submitted_write(make_tentative_id(make_tags(request).front()))) {
+    return repeat_undecided_write(volume, std::move(request), deadline, part);
   }
   if (is_repeat && is_earlier_attempt_unknown(volume.get_state(), request)) {
     return verify_unknown_attempt(volume, std::move(request), deadline);
   }
-  if (request.size_bytes < kBlockBytes) return write_partial_block(volume, std::move(request), deadline);
-  const BlockRange blocks = get_touched_blocks(request.offset, request.size_bytes);
-  if (request.data.empty()) {
-    return write_to_journal(volume, make_zeros_record(request), deadline);
-  }
-  if (request.size_bytes >= volume.get_context().settings.direct_write_bytes) {
-    return write_to_chunk(volume, blocks, std::move(request), deadline);
-  }
-  return write_to_journal(volume, {.blocks = blocks, .payload = std::move(request.data), .tags = make_tags(request)},
-                          deadline);
+  return submit_part(volume, std::move(request), deadline, part);
 }
 
 // A frontend's ID has a checksum of the plaintext in it, so a keyed hash is added before it is stored. That keeps the
@@ -347,34 +367,60 @@ Task<Result<>> probe_write(Volume& volume, TimePoint deadline) {
   }
 }
 
+Task<Result<>> write_tracked_part(Volume& volume, WriteRequest request, TimePoint deadline, WritePart& part) {
+  Result<> result = co_await write_part(volume, std::move(request), deadline, part);
+  part.state = result ? WritePart::State::kWritten : WritePart::State::kFailed;
+  co_return result;
+}
+
 }  // namespace
 
-Task<Result<>> write_volume(Volume& volume, WriteRequest request, TimePoint deadline) {
+WriteRequest WriteRequest::slice(uint64_t slice_offset, uint64_t slice_bytes) const {
+  const uint64_t skipped_bytes = slice_offset - offset;
+  WriteRequest sliced{slice_offset, slice_bytes, data.empty() ? Buffer() : data.slice(skipped_bytes, slice_bytes),
+                      attempt};
+  if (attempt) sliced.attempt->tag = attempt->tag.get_part_tag(skipped_bytes);
+  return sliced;
+}
+
+bool is_cluster_full(VolumeContext& context) {
+  return has_error(context.services.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace);
+}
+
+Result<> check_volume_writable(Volume& volume, BlockRange blocks, bool is_trim) {
+  VolumeContext& context = volume.get_context();
+  RETURN_IF_ERROR(check_admission(context, is_trim ? WriteKind::kTrim : WriteKind::kData));
+  if (volume.get_phase() != Volume::Phase::kServing || volume.get_state().get_undecided().overlaps(blocks)) {
+    return make_error(ErrorCode::kTooFewHomes, "volume {} waits for machines or for a controller", volume.get_id());
+  }
+  Result<> writable = context.services.chunks.check_writable(wire::TRAFFIC_CLIENT);
+  return is_trim && has_error(writable, ErrorCode::kNoSpace) ? Result<>() : writable;
+}
+
+Task<Result<>> write_volume(Volume& volume, WriteRequest request, TimePoint deadline, WriteParts& parts) {
+  STREW_CHECK(parts.empty());
   if (volume.get_write_hold().is_active()) co_await volume.get_write_hold().wait_for_release();
   if (volume.get_phase() != Volume::Phase::kServing) CO_RETURN_IF_ERROR(co_await volume.wait_until_writable(deadline));
   if (request.size_bytes == 0) co_return co_await probe_write(volume, deadline);
   const auto tracker = volume.track_write();
-  const bool has_data = !request.data.empty();
   const Duration delay = reserve_write(volume, request.data.size());
   if (delay > Duration()) co_await wait_for_pacer(volume.get_context(), delay);
-  std::vector<Task<Result<>>> parts;
-  for (uint64_t done_bytes = 0; done_bytes < request.size_bytes;) {
-    const uint64_t offset = request.offset + done_bytes;
-    const uint64_t size_bytes =
-        get_first_part_bytes(volume.get_context().settings, offset, request.size_bytes - done_bytes, has_data);
-    if (size_bytes == request.size_bytes) {
-      mask_write_tag(volume, request);
-      co_return co_await write_part(volume, std::move(request), deadline);
-    }
-    const Buffer data = has_data ? request.data.slice(done_bytes, size_bytes) : Buffer();
-    WriteRequest part{offset, size_bytes, data};
-    part.attempt = request.attempt;
-    if (part.attempt) part.attempt->tag = part.attempt->tag.get_part_tag(done_bytes);
-    mask_write_tag(volume, part);
-    parts.push_back(write_part(volume, std::move(part), deadline));
-    done_bytes += size_bytes;
+  const uint64_t end_offset = request.offset + request.size_bytes;
+  for (uint64_t offset = request.offset; offset < end_offset; offset += parts.back().size_bytes) {
+    parts.push_back({offset, get_first_part_bytes(volume.get_context().settings, offset, end_offset - offset,
+                                                  !request.data.empty())});
   }
-  const std::vector<Result<>> results = co_await await_all(std::move(parts));
+  if (parts.size() == 1) {
+    mask_write_tag(volume, request);
+    co_return co_await write_part(volume, std::move(request), deadline, parts.front());
+  }
+  std::vector<Task<Result<>>> writes;
+  for (WritePart& part : parts) {
+    WriteRequest sliced = request.slice(part.offset, part.size_bytes);
+    mask_write_tag(volume, sliced);
+    writes.push_back(write_tracked_part(volume, std::move(sliced), deadline, part));
+  }
+  const std::vector<Result<>> results = co_await await_all(std::move(writes));
   for (const Result<>& result : results) CO_RETURN_IF_ERROR(result);
   co_return {};
 }

@@ -103,11 +103,11 @@ TEST(JitterTest, ForwardedWriteIsSentOnce) {
   EXPECT_EQ(test.simulator.get_event_count("forward.stale_token_refused"), 0);
 }
 
-TEST(JitterTest, ForwardedWriteWhoseTransferOutlastsItsTokenSucceeds) {
+TEST(JitterTest, ForwardedWriteWhoseTransferOutlastsItsLeaseIsSentOnce) {
   JitterCluster test(get_test_seed());
   test.set_conditions(3'000'000, kJitter);
   test.expect_contended_forwarded_write(10s);
-  EXPECT_GT(test.simulator.get_event_count("forward.stale_token_refused"), 0);
+  EXPECT_EQ(test.simulator.get_event_count("forward.stale_token_refused"), 0);
 }
 
 }  // namespace

@@ -792,18 +792,19 @@ TEST_P(UndecidedRepeatTest, RepeatAfterAnotherWriteRunsOnlyIfTheFirstAttemptWasD
   EXPECT_EQ(read_values(0), GetParam() ? "bcbb" : "bbbb");
 }
 
-TEST_P(UndecidedRepeatTest, RepeatFailsIfAnOverwriteHasEndedTheDecision) {
+TEST_P(UndecidedRepeatTest, RepeatChangesNothingIfAnOverwriteHasEndedTheDecision) {
   ASSERT_TRUE(write_blocks(0, 0, 'c', 4));
-  EXPECT_TRUE(has_error(repeat_write(), ErrorCode::kIo));
+  EXPECT_TRUE(is_success(repeat_write()));
   EXPECT_EQ(read_values(0), "cccc");
 }
 
-// A row of docs/known-issues.md: both repeats are expected to fail.
 TEST_P(UndecidedRepeatTest, RepeatSucceedsAfterAnOverwriteByAnotherClient) {
-  for (const size_t block_count : {1, 4}) {
-    ASSERT_TRUE(write_blocks(0, 0, 'c', block_count));
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(repeat_write()), "repeat_write");
-  }
+  ASSERT_TRUE(write_blocks(0, 0, 'c'));
+  EXPECT_TRUE(is_success(repeat_write()));
+  EXPECT_EQ(read_values(0), "cbbb");
+  ASSERT_TRUE(write_blocks(0, 1, 'd'));
+  EXPECT_TRUE(is_success(repeat_write()));
+  EXPECT_EQ(read_values(0), "cdbb");
 }
 
 TEST_P(UndecidedRepeatTest, RepeatWaitsIfAnOverwriteInALaterJournalIsUndecided) {

@@ -137,6 +137,12 @@ class Guest(Console):
         assert self.process.wait() == 0
 
 
+def make_exclusive_uri(uri):
+    """Returns `uri` with the volume's `guest_export_name`."""
+    address = urlsplit(uri)
+    return address._replace(path=address.path + "+exclusive").geturl()
+
+
 def make_disk_options(uri, write_error_policy):
     address = urlsplit(uri)
     if address.scheme == "vhost":

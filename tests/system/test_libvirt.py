@@ -35,7 +35,7 @@ def test_disk_elements_are_valid(start_cluster, data_directory, transport):
     disks = [cluster.run_command("volume", "xml", "disk"),
              cluster.query_object("volume", "xml", "disk", "--vhost", "--target", "vdb")["xml"]]
     sources = [ElementTree.fromstring(disk).find("source") for disk in disks]
-    assert sources[0].get("name") == cluster.query_object("volume", "show", "disk")["export_name"]
+    assert sources[0].get("name") == cluster.query_object("volume", "show", "disk")["export_name"] + "+exclusive"
     assert sources[0].get("tls") == ("yes" if transport == "tls" else None)
     assert Path(sources[1].get("path")).is_socket()
     (data_directory / "domain.xml").write_text(make_domain_xml(disks))

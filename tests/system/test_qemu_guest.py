@@ -15,7 +15,7 @@ import pytest
 from bench.fault_injection import kill_and_restart, partition_network, pause_processes
 from bench.local_cluster import KIB, MIB, wait_until
 from bench.rebuild_measurement import time_rebuild
-from qemu_guest import FAST_MIGRATION, KERNEL_ARGUMENTS, RESUME_PROGRAM
+from qemu_guest import FAST_MIGRATION, KERNEL_ARGUMENTS, RESUME_PROGRAM, make_exclusive_uri
 from support import assert_fully_redundant, connect_nbd, run_in_background, run_tool
 from tcp_proxy import TcpProxy
 
@@ -45,7 +45,7 @@ def test_guest_sees_no_error_when_its_gateway_restarts_or_holds_old_writes(start
     cluster = start_cluster(gateway_count=2)
     uris = [cluster.create_volume("guest", 128 * MIB, "gateway0"), cluster.get_uri("guest", "gateway1")]
     with contextlib.closing(TcpProxy(uris[0])) as proxy:
-        guest = start_guest(proxy.uri)
+        guest = start_guest(make_exclusive_uri(proxy.uri))
         guest.read_console_until("filling")
         cluster.restart_processes(["gateway0"])
         guest.wait_for_writes()
@@ -63,7 +63,7 @@ def test_guest_sees_no_error_when_its_gateway_restarts_or_holds_old_writes(start
 def test_guest_reconnects_over_tls_when_its_gateway_restarts(start_cluster, start_guest):
     cluster = start_cluster(settings=("local.nbd_transport=tls", "cluster.encryption=always"))
     uri = cluster.create_volume("guest", 128 * MIB)
-    guest = start_guest(uri)
+    guest = start_guest(make_exclusive_uri(uri))
     guest.read_console_until("filling")
     cluster.restart_processes(["gateway0"])
     guest.wait_for_writes()
@@ -96,12 +96,12 @@ def test_guest_survives_a_cancelled_live_migration_and_then_migrates_to_another_
                                                                                         data_directory):
     cluster = start_cluster(gateway_count=2)
     uris = [cluster.create_volume("guest", 128 * MIB, "gateway0"), cluster.get_uri("guest", "gateway1")]
-    source = start_guest(uris[0])
+    source = start_guest(make_exclusive_uri(uris[0]))
     source.read_console_until("filling")
 
     def start_migration(name, parameters):
         channel = f"unix:{data_directory / name}"
-        destination = start_guest(uris[1], "-incoming", channel)
+        destination = start_guest(make_exclusive_uri(uris[1]), "-incoming", channel)
         source.run_command("migrate-set-parameters", parameters)
         source.run_command("migrate", {"uri": channel})
         return destination
@@ -244,7 +244,7 @@ def test_only_the_guest_that_a_refused_write_paused_is_resumed(start_cluster, st
     qmp_directory.mkdir()
 
     def start_watched_guest(name):
-        return start_guest(cluster.create_volume(name, 128 * MIB), "-qmp",
+        return start_guest(make_exclusive_uri(cluster.create_volume(name, 128 * MIB)), "-qmp",
                            f"unix:{qmp_directory / name},server=on,wait=off", write_error_policy="stop")
 
     refused = start_watched_guest("refused")

@@ -10,6 +10,7 @@
 #include "controller/http/record_confirmation.h"
 #include "controller/http/tenant_api.h"
 #include "controller/http/volume_query.h"
+#include "protocol/volume_name.h"
 
 namespace strew::api {
 namespace {
@@ -18,6 +19,12 @@ constexpr size_t kVolumesPerYield = 1000;
 constexpr size_t kVolumesPerPage = 5000;
 
 double convert_microseconds(uint64_t microseconds) { return static_cast<double>(microseconds) / 1e6; }
+
+// A gateway of release 0.3.0 does not know the suffix.
+std::string get_guest_export_name(const ControlState& state, const wire::VolumeRecord& record) {
+  const bool has_suffix = state.registry.get_active_version() >= kSecondClusterVersion;
+  return record.export_name() + std::string(has_suffix ? kExclusiveSuffix : "");
+}
 
 Json describe_lineage(const ControlState& state, const VolumeCatalog::Volume& volume) {
   const VolumeCatalog::Volume* parent = state.catalog.find_volume(VolumeId{volume.durable.parent_volume()});
@@ -33,6 +40,7 @@ Json describe_with_clients(const ControlState& state, const VolumeCatalog::Volum
   Json description = {{"id", record.id()},
                       {"name", record.name()},
                       {"export_name", record.export_name()},
+                      {"guest_export_name", get_guest_export_name(state, record)},
                       {"tenant", volume.durable.tenant()},
                       {"size_bytes", record.size_bytes()},
                       {"gateway", get_gateway_name(state, volume)},

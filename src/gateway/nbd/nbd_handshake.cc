@@ -20,6 +20,10 @@ bool is_description_requested(Bytes data, size_t name_bytes) {
   return false;
 }
 
+std::string strip_exclusive_suffix(const std::string& name) {
+  return name.ends_with(kExclusiveSuffix) ? name.substr(0, name.size() - kExclusiveSuffix.size()) : name;
+}
+
 class Handshake {
  public:
   Handshake(StreamReader& reader, StreamWriter& writer, SessionProvider& sessions, const NbdSettings& settings)
@@ -62,6 +66,7 @@ class Handshake {
       if (!result) co_return std::unexpected(result.error());
     }
     if (context_export_name_ == export_.name) export_.features.contexts = contexts_;
+    export_.name = strip_exclusive_suffix(export_.name);
     export_.features.is_read_only = export_.session->is_read_only();
     co_return std::move(export_);
   }
@@ -109,7 +114,7 @@ class Handshake {
     co_await writer_.drain();
     std::string unread_input(reinterpret_cast<const char*>(&header), sizeof(header));
     unread_input.append(to_string_view(data)).append(to_string_view(reader_.get_buffered()));
-    co_return co_await settings_.move_connection(*name, reader_.get_socket(),
+    co_return co_await settings_.move_connection(strip_exclusive_suffix(*name), reader_.get_socket(),
                                                  {client_flags_, export_.features.has_structured_replies,
                                                   context_export_name_, std::move(unread_input), contexts_});
   }
@@ -152,16 +157,24 @@ class Handshake {
     co_return {};
   }
 
+  Task<Result<std::unique_ptr<Session>>> open_session(std::string name, bool is_client) {
+    CO_ASSIGN_OR_RETURN(std::unique_ptr<Session> session,
+                        co_await sessions_.open_session(strip_exclusive_suffix(name)));
+    if (!is_client) co_return session;
+    if (name.ends_with(kExclusiveSuffix)) CO_RETURN_IF_ERROR(co_await session->make_exclusive());
+    CO_RETURN_IF_ERROR(co_await session->attach_client(reader_.get_socket()));
+    co_return session;
+  }
+
   // This option has no error reply, so a failure closes the connection.
   Task<Result<>> open_by_name(std::string name) {
     if (name.size() > kMaxStringBytes) {
       co_return make_error(ErrorCode::kInvalidArgument, "the export name has {} bytes, and the limit is {}",
                            name.size(), kMaxStringBytes);
     }
-    CO_ASSIGN_OR_RETURN(export_.session, co_await sessions_.open_session(name));
-    CO_RETURN_IF_ERROR(co_await export_.session->attach_client(reader_.get_socket()));
+    CO_ASSIGN_OR_RETURN(export_.session, co_await open_session(name, /*is_client=*/true));
     export_.name = std::move(name);
-    append_structures(writer_, make_description(*export_.session));
+    append_structures(writer_, make_description(*export_.session, export_.name));
     if ((client_flags_ & kNoZeroes) == 0) writer_.append(Buffer::allocate_zeroed(kExportNamePaddingBytes));
     co_return {};
   }
@@ -169,18 +182,14 @@ class Handshake {
   Task<> describe_export(Bytes data) {
     Result<std::string> name = parse_export_request(data);
     if (!name) co_return send_error(OptionReply::kInvalid, name.error().message);
-    Result<std::unique_ptr<Session>> session = co_await sessions_.open_session(*name);
-    if (session && option_ == Option::kGo) {
-      const Result<> attached = co_await (*session)->attach_client(reader_.get_socket());
-      if (!attached) session = std::unexpected(attached.error());
-    }
+    Result<std::unique_ptr<Session>> session = co_await open_session(*name, option_ == Option::kGo);
     if (!session) {
       const bool is_refused = session.error().code == ErrorCode::kUnauthenticated;
       co_return send_error(is_refused ? OptionReply::kPolicy : OptionReply::kUnknown, session.error().message);
     }
 
     // The block sizes exclude nothing that a client may assume by default, so they are sent even if not requested.
-    send_reply(OptionReply::kInfo, {}, Uint16{kInfoExport}, make_description(**session));
+    send_reply(OptionReply::kInfo, {}, Uint16{kInfoExport}, make_description(**session, *name));
     send_reply(OptionReply::kInfo, {}, Uint16{kInfoBlockSize}, BlockSizes{});
     if (is_description_requested(data, name->size())) {
       send_reply(OptionReply::kInfo, kExportDescription, Uint16{kInfoDescription});
@@ -217,7 +226,7 @@ class Handshake {
   Task<std::vector<std::string>> list_contexts(std::string export_name) {
     std::vector<std::string> contexts = {std::string(kAllocationContext)};
     if (!export_name.contains(kSnapshotSeparator)) co_return contexts;
-    if (const auto session = co_await sessions_.open_session(export_name)) {
+    if (const auto session = co_await open_session(export_name, /*is_client=*/false)) {
       for (const std::string& name : (*session)->list_dirty_bitmaps())
         contexts.push_back(std::string(kDirtyBitmapPrefix) + name);
     }
@@ -230,9 +239,11 @@ class Handshake {
     return false;
   }
 
-  ExportDescription make_description(const Session& session) const {
+  ExportDescription make_description(const Session& session, const std::string& name) const {
     return {session.get_size_bytes(),
-            get_transmission_flags({export_.features.has_structured_replies, session.is_read_only()})};
+            get_transmission_flags({.has_structured_replies = export_.features.has_structured_replies,
+                                    .is_read_only = session.is_read_only(),
+                                    .is_exclusive = name.ends_with(kExclusiveSuffix)})};
   }
 
   // The reply's data is the fields, then the text.

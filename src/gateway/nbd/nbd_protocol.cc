@@ -87,7 +87,7 @@ Result<MetaContextRequest> parse_meta_context_request(Bytes data) {
 }
 
 uint16_t get_transmission_flags(const Features& features) {
-  return kHasFlags | kSendFlush | kSendFua | kCanMultiConn | kSendCache |
+  return kHasFlags | kSendFlush | kSendFua | kSendCache | (features.is_exclusive ? 0 : kCanMultiConn) |
          (features.is_read_only ? kReadOnly : kSendTrim | kSendWriteZeroes | kSendFastZero) |
          (features.has_structured_replies ? kSendDoNotFragment : 0);
 }

@@ -177,6 +177,7 @@ struct Features {
   bool has_structured_replies = false;
   bool is_read_only = false;
   std::vector<std::string> contexts;  // The selected meta contexts, with IDs from kFirstContextId.
+  bool is_exclusive = false;          // Only for the handshake.
 };
 
 struct MetaContextRequest {

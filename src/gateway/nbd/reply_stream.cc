@@ -101,9 +101,14 @@ Task<Result<>> ReplyStream::probe_client() {
   runtime_.count_event("nbd.client_probed");
   const uint64_t initial_bytes = count_written_bytes();
   const TimePoint reply_deadline = runtime_.now() + kReplyWaitTimeout;
+  uint64_t acknowledged_bytes = count_acknowledged_bytes();
   for (Duration interval = kMinPollInterval;; interval = std::min(interval * 3 / 2, kMaxPollInterval)) {
     CO_RETURN_IF_ERROR(check_connected());
-    if (count_acknowledged_bytes() > initial_bytes) co_return {};
+    const uint64_t previous_bytes = std::exchange(acknowledged_bytes, count_acknowledged_bytes());
+    const bool awaits_reply = acknowledged_bytes == initial_bytes && runtime_.now() < reply_deadline &&
+                              count_written_bytes() == initial_bytes;
+    if (acknowledged_bytes > previous_bytes || awaits_reply) progress_time_ = runtime_.now();
+    if (acknowledged_bytes > initial_bytes) co_return {};
     if (sent_magic_bytes_ == 0) {
       // Linux delays the acknowledgement of one small segment, but not of two.
       co_await send_magic_byte();

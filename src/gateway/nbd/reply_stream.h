@@ -36,6 +36,7 @@ class ReplyStream final : public CloseDetector {
   bool is_probing() const { return waiter_count_ > 0; }
   bool may_hide_close() const override;
   Task<Result<>> confirm_open() override;
+  TimePoint get_progress_time() const override { return progress_time_; }
   // Waits until the client's kernel has all bytes that the writer has sent.
   Task<Result<>> wait_until_delivered();
 
@@ -59,6 +60,7 @@ class ReplyStream final : public CloseDetector {
   uint64_t started_probe_count_ = 0;
   uint64_t last_successful_probe_ = 0;
   TimePoint confirmation_time_ = runtime_.now();  // The client's socket was open after it.
+  TimePoint progress_time_ = TimePoint::min();
   Semaphore probe_lock_{1};
 };
 

@@ -13,6 +13,8 @@ constexpr Duration kCommandTimeout = 27s;
 // A command that started later would use up I/O limits, and then expire.
 constexpr Duration kStartTimeout = 10s;
 constexpr Duration kMaxThrottledBacklog = 1s;
+// A write takes its permit before its position, and gives it up if the host takes this long to send the data.
+constexpr Duration kMaxPermitWait = 50ms;
 constexpr Duration kFailureLogInterval = 1s;
 // A host that ignores kMaxDiscardBytes still has 32-bit request sizes.
 constexpr uint64_t kMaxRangeSectorCount = 4 * kGiB / kSectorBytes;
@@ -179,6 +181,7 @@ Task<Reply> IoQueue::execute_command(Slot& slot) {
       STREW_CHECK(get_total_size(*data) == command.data_bytes);
       co_return {.data = std::move(*data)};
     }
+    co_await acquire_grant(slot, admission_.writes);
     result = co_await session_->write_deferred({offset, command.data_bytes, command.data_bytes}, slot);
   }
   if (result || slot.refusal != Status::kSuccess) co_return {slot.refusal};
@@ -208,6 +211,7 @@ Task<Result<Buffer>> IoQueue::request_data(Slot& slot, uint32_t offset, uint32_t
   requested_data_.push_back(requested);
   stream_.send_ready_to_transfer(requested.request);
   slot.is_awaiting_data = true;
+  if (!co_await requested.has_arrived.wait(runtime_.now() + kMaxPermitWait)) slot.grant = nullptr;
   co_await requested.has_arrived.wait();
   slot.is_awaiting_data = false;
   if (!requested.is_corrupt) co_return std::move(requested.data);
@@ -217,7 +221,6 @@ Task<Result<Buffer>> IoQueue::request_data(Slot& slot, uint32_t offset, uint32_t
 
 Task<Result<WriteContent>> IoQueue::receive_payload(Slot& slot) {
   CO_ASSIGN_OR_RETURN(Buffer data, co_await request_data(slot, 0, slot.command.data_bytes));
-  co_await acquire_grant(slot, admission_.writes);
   // Without Write Zeroes, a host zeroes a range by writing it.
   if (data.size() >= kBlockBytes && is_all_zeros(data)) data = {};
   if (data.size() >= frontend::LargeWriteBatcher::kMinWriteBytes) co_await large_writes_.wait_for_batch(data.size());
@@ -255,6 +258,7 @@ Task<Result<>> IoQueue::receive_data(TransferHeader header) {
   }
   if (!result && result.error().code != ErrorCode::kCorrupt) co_return result;
   requested->is_corrupt |= !result;
+  data_time_ = runtime_.now();
   constexpr uint32_t kSliceBytes = frontend::RequestMemory::kSliceBytes;
   const uint32_t previous_slice_count = requested->received_bytes / kSliceBytes;
   requested->received_bytes += header.size_bytes;

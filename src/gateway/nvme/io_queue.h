@@ -46,6 +46,7 @@ class IoQueue {
     explicit Slot(IoQueue& owner) : queue(owner), task(owner.runtime_) {}
 
     Task<Result<WriteContent>> receive_write() override;
+    TimePoint get_progress_time() const override { return queue.data_time_; }
 
     IoQueue& queue;
     Command command;
@@ -86,6 +87,7 @@ class IoQueue {
   IntrusiveList<RequestedData> requested_data_;  // Oldest first.
   std::optional<frontend::RequestMemory::Transfer> oldest_transfer_;
   uint16_t next_tag_ = 0;
+  TimePoint data_time_ = TimePoint::min();  // When requested data last arrived.
   Semaphore reservation_lock_{1};
   Semaphore admission_lock_{1};
   size_t started_count_ = 0;

@@ -114,6 +114,7 @@ void JournalOwner::start_serving(const OwnedVolume& owned) {
 
 Task<> JournalOwner::load_attached_volume(wire::VolumeRecord record) {
   const std::shared_ptr<OwnedVolume> owned = add_volume(record, record.epoch());
+  owned->restore_writer_history(record.root());
   if (!record.has_unchecked_chunks()) owned->get_volume().set_inherited_chunks_checked();
   if (!co_await load_root(owned, record.root(), {})) co_return;
   start_serving(*owned);
@@ -169,7 +170,7 @@ Task<> JournalOwner::hand_off_volume(std::shared_ptr<OwnedVolume> owned) {
   const VolumeId id = owned->get_volume().get_id();
   if (!handoffs_.insert(id).second) co_return;
   const Semaphore::Permit permit = co_await move_slots_.acquire();
-  const Result<> released = co_await release_volume(owned->get_volume(), move_batcher_);
+  const Result<> released = co_await release_volume(owned->get_volume(), move_batcher_, owned->get_order());
   handoffs_.erase(id);
   if (released) {
     services_.runtime.get_logger().info("volume_released volume={}", owned->get_record().name());

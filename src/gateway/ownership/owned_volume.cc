@@ -1,8 +1,8 @@
 #include "gateway/ownership/owned_volume.h"
 
-#include "base/deadline.h"
 #include "base/scope_exit.h"
 #include "protocol/volume_credential.h"
+#include "volume/index/volume_root.h"
 #include "volume/volume_reader.h"
 
 namespace strew {
@@ -11,22 +11,27 @@ namespace {
 constexpr Duration kHandoffIdlePeriod = 1s;
 constexpr Duration kStallCheckInterval = 400ms;
 constexpr int kIdleTimePerBacklog = 32;
-// A token whose write has not arrived is revoked at the first age if an overlapping write waits, else at the second.
-constexpr Duration kContendedTokenLifetime = 500ms;
-constexpr Duration kTokenLifetime = 30s;
-// On a full cluster, a trim cancels an overlapping write without a timeout once it has this age.
-constexpr Duration kUnlimitedWriteCancellationAge = 10s;
-// Each refusal doubles the first age for a while. Otherwise a write whose transfer takes longer would never be
-// accepted.
-constexpr Duration kMaxContendedTokenLifetime = 8s;
-constexpr Duration kExtensionPeriod = 20s;
+// A wait that depends on leases, on clients or on free space checks them this often.
+constexpr Duration kPollInterval = 50ms;
+
+bool has_whole_block(const WriteRequest& request) {
+  return divide_rounding_up(request.offset, kBlockBytes) < (request.offset + request.size_bytes) / kBlockBytes;
+}
+
+bool has_only_whole_blocks(const WriteRequest& request) {
+  return request.offset % kBlockBytes == 0 && request.size_bytes % kBlockBytes == 0;
+}
+
+bool has_part_in_state(const WriteParts& parts, WritePart::State state) {
+  return std::ranges::find(parts, state, &WritePart::state) != parts.end();
+}
 
 }  // namespace
 
 OwnedVolume::OwnedVolume(std::shared_ptr<Volume> volume, wire::VolumeRecord record)
     : volume_(std::move(volume)),
       record_(std::move(record)),
-      next_token_(volume_->get_runtime().generate_random() / 2),
+      order_(volume_->get_runtime().generate_random()),
       last_use_time_(volume_->get_runtime().now()) {
   record_.clear_root();
   limiter_.set_limits(record_.limits(), last_use_time_);
@@ -51,17 +56,19 @@ void OwnedVolume::apply_fence(uint32_t fence_count, uint32_t deletion_fence_coun
   record_.set_deletion_fence_count(std::max(record_.deletion_fence_count(), deletion_fence_count));
   if (fence_count <= record_.fence_count()) return;
   set_fence_count(record_, fence_count);
-  fence_token_ = next_token_;
-  // An arrived write may wait without limit, as on a full cluster, and its session is on another gateway.
-  for (const auto& [token, write] : forwarded_writes_) {
-    if (write.must_end != nullptr) write.must_end->set();
-  }
-  revoke_unused_tokens();
+  fence_token_ = order_.get_next_token();
+  cancel_writes([](const PositionRequest& /*request*/) { return true; });
 }
 
-bool OwnedVolume::has_fenced_write() const {
-  return fence_token_ && ((!local_writes_.empty() && local_writes_.front().token < *fence_token_) ||
-                          (!forwarded_writes_.empty() && forwarded_writes_.begin()->first < *fence_token_));
+// An arrived write may wait without limit, as on a full cluster, and its session may be on another gateway.
+void OwnedVolume::cancel_writes(WriteOrder::Filter should_cancel) {
+  order_.revoke_positions(should_cancel);
+  for (ActiveWrite& write : active_writes_) {
+    if (!should_cancel(order_.get_request(write.token))) continue;
+    write.is_cancelled = true;
+    write.must_check.set();
+  }
+  order_changed_.notify_all();
 }
 
 Result<> OwnedVolume::check_credential(SessionCredential session_credential) const {
@@ -85,12 +92,7 @@ void OwnedVolume::apply_record(const wire::VolumeRecord& record) {
   if (record.revocation_count() <= record_.revocation_count()) return;
   record_.set_revocation_count(record.revocation_count());
   *record_.mutable_credential_ids() = record.credential_ids();
-  std::erase_if(forwarded_writes_,
-                [&](const auto& entry) { return !entry.second.has_arrived && is_revoked(entry.second); });
-  for (const auto& [token, write] : forwarded_writes_) {
-    if (write.must_end != nullptr && is_revoked(write)) write.must_end->set();
-  }
-  older_write_ended_.notify_all();
+  cancel_writes(std::bind_front(&OwnedVolume::is_revoked, this));
 }
 
 Task<Result<>> OwnedVolume::wait_for_submitted_writes(std::string_view cause, TimePoint deadline) {
@@ -103,8 +105,8 @@ Task<Result<>> OwnedVolume::wait_for_submitted_writes(std::string_view cause, Ti
 }
 
 Task<Result<>> OwnedVolume::wait_for_revoked_writes(TimePoint deadline) {
-  while (std::ranges::any_of(forwarded_writes_, [&](const auto& entry) { return is_revoked(entry.second); })) {
-    if (!co_await older_write_ended_.wait(deadline)) {
+  while (order_.has_position(std::bind_front(&OwnedVolume::is_revoked, this))) {
+    if (!co_await order_changed_.wait(deadline)) {
       co_return make_error(ErrorCode::kBusy, "writes to volume {} from before the detach have not ended",
                            record_.name());
     }
@@ -114,7 +116,7 @@ Task<Result<>> OwnedVolume::wait_for_revoked_writes(TimePoint deadline) {
 
 Task<Result<>> OwnedVolume::wait_for_fenced_requests(TimePoint deadline) {
   while (has_fenced_write()) {
-    if (!co_await older_write_ended_.wait(deadline)) {
+    if (!co_await order_changed_.wait(deadline)) {
       co_return make_error(ErrorCode::kBusy, "writes to volume {} from before its fence have not ended",
                            record_.name());
     }
@@ -131,37 +133,12 @@ Task<Result<>> OwnedVolume::wait_for_fenced_writes(TimePoint deadline) {
   co_return {};
 }
 
-uint64_t OwnedVolume::take_token(uint64_t session) {
-  if (std::exchange(last_writer_, session) != session) previous_writer_token_ = next_token_ - 1;
-  return next_token_++;
-}
-
-uint64_t OwnedVolume::issue_token(uint64_t session, std::optional<SessionCredential> credential, uint64_t offset,
-                                  uint64_t size_bytes) {
-  const uint64_t token = take_token(session);
-  forwarded_writes_[token] = {get_touched_blocks(offset, size_bytes), volume_->get_runtime().now(), session,
-                              credential};
-  return token;
-}
-
-void OwnedVolume::revoke_token(uint64_t token) {
-  if (forwarded_writes_.erase(token) > 0) older_write_ended_.notify_all();
-}
-
-void OwnedVolume::revoke_unused_tokens(uint64_t session, Duration min_foreign_age) {
-  const TimePoint latest_issue_time = volume_->get_runtime().now() - min_foreign_age;
-  std::erase_if(forwarded_writes_, [&](const auto& entry) {
-    const ForwardedWrite& write = entry.second;
-    return !write.has_arrived && (write.session == session || write.issue_time <= latest_issue_time);
-  });
-  older_write_ended_.notify_all();
-}
-
 Task<Result<>> OwnedVolume::open_session(uint64_t session, uint32_t rollback_count, uint32_t fence_count,
                                          TimePoint deadline) {
   CO_RETURN_IF_ERROR(check_session(rollback_count, fence_count));
   apply_fence(fence_count);  // The session may know of a fence that the controller has not delivered.
-  revoke_unused_tokens(session, get_contended_token_lifetime(volume_->get_runtime().now()));
+  order_.revoke_positions([&](const PositionRequest& request) { return request.session == session; });
+  order_changed_.notify_all();
   Runtime& runtime = volume_->get_runtime();
   while (true) {
     Result<> result = co_await wait_for_fenced_writes(std::min(deadline, runtime.now() + kStallCheckInterval));
@@ -172,126 +149,150 @@ Task<Result<>> OwnedVolume::open_session(uint64_t session, uint32_t rollback_cou
   }
 }
 
-bool OwnedVolume::has_abandoned_write(BlockRange blocks, uint64_t end_token) const {
-  for (const LocalWrite& write : local_writes_) {
-    if (write.token >= end_token) break;
-    if (!write.blocks.overlaps(blocks) || write.client == nullptr) continue;
-    if (write.client->get_peer_state() != PeerState::kConnected) return true;
-    if (write.detector != nullptr && write.detector->may_hide_close()) return true;
-  }
-  return false;
-}
-
-Duration OwnedVolume::get_contended_token_lifetime(TimePoint now) const {
-  return now < extension_time_ + kExtensionPeriod ? extended_token_lifetime_ : kContendedTokenLifetime;
-}
-
-void OwnedVolume::extend_token_lifetime(TimePoint now) {
-  if (now < extension_time_ + extended_token_lifetime_) return;  // The token predates the last extension.
-  extended_token_lifetime_ = std::min(2 * get_contended_token_lifetime(now), kMaxContendedTokenLifetime);
-  extension_time_ = now;
-}
-
-std::optional<TimePoint> OwnedVolume::check_older_writes(BlockRange blocks, uint64_t end_token) {
-  const TimePoint now = volume_->get_runtime().now();
-  for (auto entry = forwarded_writes_.begin(); entry != forwarded_writes_.end() && entry->first < end_token;) {
-    const ForwardedWrite& write = entry->second;
-    const bool overlaps = write.blocks.overlaps(blocks);
-    const TimePoint expiry_time =
-        write.has_arrived ? kNoDeadline
-                          : write.issue_time + (overlaps ? get_contended_token_lifetime(now) : kTokenLifetime);
-    if (overlaps && now < expiry_time) return expiry_time;
-    entry = now < expiry_time ? std::next(entry) : forwarded_writes_.erase(entry);
-  }
-  if (has_abandoned_write(blocks, end_token)) return kNoDeadline;
-  return std::nullopt;
-}
-
-TimePoint OwnedVolume::cancel_writes_without_space(BlockRange blocks, uint64_t end_token) {
-  const TimePoint now = volume_->get_runtime().now();
-  if (has_error(volume_->get_context().services.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace)) {
-    for (const auto& [token, write] : forwarded_writes_) {
-      if (token < end_token && write.must_end != nullptr && write.blocks.overlaps(blocks) &&
-          now - write.issue_time > (limiter_.waits_without_limit() ? kUnlimitedWriteCancellationAge : kTokenLifetime)) {
-        write.must_end->set();
-      }
-    }
-  }
-  return now + kStallCheckInterval;
-}
-
-Task<Result<>> OwnedVolume::wait_for_older_writes(BlockRange blocks, uint64_t end_token, bool is_trim,
-                                                  TimePoint& deadline) {
+Task<Result<>> OwnedVolume::wait_for_space(TimePoint deadline) {
   Runtime& runtime = volume_->get_runtime();
-  const TimePoint start_time = runtime.now();
-  const TimePoint initial_deadline = deadline;
-  while (const std::optional<TimePoint> check_time = check_older_writes(blocks, end_token)) {
-    if (runtime.now() >= deadline) {
-      Result<> writable = volume_->get_context().services.chunks.check_writable(wire::TRAFFIC_CLIENT);
-      if (has_error(writable, ErrorCode::kNoSpace)) co_return writable;
-      co_return make_error(ErrorCode::kTooFewHomes, "an earlier write of another connection has not ended");
-    }
-    runtime.count_event("forward.older_write_awaited");
-    const TimePoint cancellation_time = is_trim ? cancel_writes_without_space(blocks, end_token) : kNoDeadline;
-    co_await older_write_ended_.wait(std::min({deadline, *check_time, cancellation_time}));
-    deadline = postpone_deadline(initial_deadline, start_time, last_forwarded_write_time_);
+  while (is_full() && !is_closed()) {
+    if (runtime.now() >= deadline) co_return check_volume_writable(*volume_, {}, /*is_trim=*/false);
+    runtime.count_event("volume.write_delayed");
+    co_await sleep_until(std::min(deadline, runtime.now() + kPollInterval));
   }
   co_return {};
 }
 
-Task<Result<>> OwnedVolume::write_local(WriteRequest request, uint64_t session, const Socket* client,
-                                        const CloseDetector* detector, TimePoint deadline) {
-  LocalWrite write{{}, get_touched_blocks(request.offset, request.size_bytes), take_token(session), client, detector};
-  local_writes_.push_back(write);
-  const ScopeExit end_write([&] { older_write_ended_.notify_all(); });
-  // The later tokens are this session's own, so a sole writer scans nothing.
-  const uint64_t end_token = get_foreign_token(session) + 1;
-  if (check_older_writes(write.blocks, end_token)) {
-    CO_RETURN_IF_ERROR(co_await wait_for_older_writes(write.blocks, end_token, request.data.empty(), deadline));
-  }
-  co_return co_await write_volume(*volume_, std::move(request), deadline);
+bool OwnedVolume::is_in_handoff() const {
+  return volume_->get_phase() == Volume::Phase::kDraining || volume_->get_phase() == Volume::Phase::kReleasing;
 }
 
-Task<Result<>> OwnedVolume::write_forwarded(WriteRequest request, uint64_t token, TimePoint deadline) {
-  const auto entry = forwarded_writes_.find(token);
-  if (entry == forwarded_writes_.end() || std::exchange(entry->second.has_arrived, true)) {
-    volume_->get_runtime().count_event("forward.stale_token_refused");
-    extend_token_lifetime(volume_->get_runtime().now());
-    co_return make_error(ErrorCode::kConflict, "the token of a write to volume {} was revoked", volume_->get_id());
+// A release and an attach each advance the epoch by 1. After any other attachment, the history lacks its writes.
+void OwnedVolume::restore_writer_history(const std::string& root) {
+  const Result<wire::VolumeRoot> decoded = decode_root(to_bytes(root));
+  if (decoded && decoded->has_writer_history() && decoded->writer_history().epoch() + 2 == volume_->get_epoch()) {
+    order_.restore_history(decoded->writer_history());
   }
+}
+
+Result<uint64_t> OwnedVolume::add_exclusive_writer() {
+  if (volume_->get_phase() < Volume::Phase::kReleasing) return order_.add_exclusive_writer();
+  return make_error(ErrorCode::kNotOwner, "volume {} is being released", record_.name());
+}
+
+Result<uint64_t> OwnedVolume::take_position(const PositionRequest& request) {
+  Runtime& runtime = volume_->get_runtime();
+  if (const std::optional<uint64_t> token = order_.take_position(request, runtime.now())) return *token;
+  runtime.count_event("gateway.superseded_write_dropped");
+  runtime.get_logger().info("superseded_write_dropped volume={}", record_.name());
+  return make_error(ErrorCode::kSessionEnded, "a newer exclusive connection may have written to volume {}",
+                    record_.name());
+}
+
+Error OwnedVolume::report_lost_position() const {
+  volume_->get_runtime().count_event("forward.stale_token_refused");
+  return {ErrorCode::kConflict, fmt::format("the token of a write to volume {} was revoked", record_.name())};
+}
+
+Result<> OwnedVolume::renew_position(uint64_t token) {
+  if (order_.renew_position(token, volume_->get_runtime().now())) return {};
+  return make_error(ErrorCode::kConflict, "volume {} does not have the token", record_.name());
+}
+
+void OwnedVolume::return_position(uint64_t token) {
+  if (order_.return_position(token)) order_changed_.notify_all();
+}
+
+Result<TimePoint> OwnedVolume::update_deadline(uint64_t token, TimePoint deadline, bool is_trim) {
+  if (is_closed()) return make_error(ErrorCode::kNotOwner, "volume {} has left this gateway", record_.name());
+  const TimePoint now = volume_->get_runtime().now();
+  const Result<> writable = check_volume_writable(*volume_, order_.get_request(token).blocks, is_trim);
+  deadline = order_.update_deadline(token, deadline, writable.has_value(), now);
+  if (now >= deadline) RETURN_IF_ERROR(writable);
+  return deadline;
+}
+
+bool OwnedVolume::try_take_turn(uint64_t token) {
+  return !order_.get_request(token).has_large_payload || order_.try_take_turn(token, volume_->get_runtime().now());
+}
+
+Task<Result<bool>> OwnedVolume::wait_for_turn(uint64_t token, TimePoint deadline, TimePoint end_time) {
+  Runtime& runtime = volume_->get_runtime();
+  while (true) {
+    if (!renew_position(token)) co_return std::unexpected(report_lost_position());
+    if (is_closed()) co_return make_error(ErrorCode::kNotOwner, "volume {} has left this gateway", record_.name());
+    if (try_take_turn(token)) co_return true;
+    CO_RETURN_IF_ERROR(update_deadline(token, deadline, /*is_trim=*/false));
+    if (runtime.now() >= end_time) co_return false;
+    runtime.count_event("forward.turn_awaited");
+    co_await order_changed_.wait(std::min(end_time, runtime.now() + kPollInterval));
+  }
+}
+
+void OwnedVolume::interrupt_older_writes(uint64_t token) {
+  const std::vector<uint64_t> tokens = order_.list_awaited_tokens(token);
+  for (const uint64_t older_token : tokens) {
+    // The others arrive or lapse by themselves, but credit may be held by writes that wait for space.
+    const PositionRequest& request = order_.get_request(older_token);
+    if (request.has_large_payload) return_position(older_token);
+  }
+  for (ActiveWrite& write : active_writes_) {
+    if (std::ranges::binary_search(tokens, write.token) && write.needs_space) write.must_check.set();
+  }
+}
+
+Task<Result<>> OwnedVolume::write_in_order(WriteRequest request, ActiveWrite& write, TimePoint deadline) {
+  Runtime& runtime = volume_->get_runtime();
+  const bool can_free_space = request.data.empty() && has_whole_block(request);
+  TimePoint postponed_deadline = deadline;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(postponed_deadline, update_deadline(write.token, deadline, request.data.empty()));
+    const WriteOrder::Decision decision = order_.try_start(write.token, runtime.now());
+    if (decision == WriteOrder::Decision::kStart) break;
+    if (decision == WriteOrder::Decision::kRefuse) co_return std::unexpected(report_lost_position());
+    runtime.count_event("forward.older_write_awaited");
+    if (can_free_space && is_full()) interrupt_older_writes(write.token);
+    co_await order_changed_.wait(runtime.now() + kPollInterval);
+  }
+  order_changed_.notify_all();
+  co_return co_await write_volume(*volume_, std::move(request), postponed_deadline, write.parts);
+}
+
+Task<Result<>> OwnedVolume::write(WriteRequest request, uint64_t token, TimePoint deadline,
+                                  WriteParts& unstarted_parts) {
+  Runtime& runtime = volume_->get_runtime();
+  const Result<> arrived =
+      order_.record_arrival(token, get_touched_blocks(request.offset, request.size_bytes), runtime.now());
+  order_changed_.notify_all();
+  if (has_error(arrived, ErrorCode::kConflict)) co_return std::unexpected(report_lost_position());
+  CO_RETURN_IF_ERROR(arrived);
   const ScopeExit end_write([&] {
-    forwarded_writes_.erase(token);
-    older_write_ended_.notify_all();
+    if (order_.get_request(token).is_local) defer_handoff(runtime.now());
+    order_.end_write(token);
+    order_changed_.notify_all();
   });
-  if (const BlockRange blocks = get_touched_blocks(request.offset, request.size_bytes);
-      blocks != entry->second.blocks) {
-    if (blocks.first < entry->second.blocks.first || blocks.end > entry->second.blocks.end) {
-      co_return make_error(ErrorCode::kInvalidArgument, "a write to volume {} exceeds its token", volume_->get_id());
-    }
-    entry->second.blocks = blocks;
-    older_write_ended_.notify_all();
-  }
-  deadline = postpone_deadline(deadline, entry->second.issue_time, last_forwarded_write_time_);
+  ActiveWrite write{.token = token, .needs_space = !request.data.empty() || !has_only_whole_blocks(request)};
+  active_writes_.push_back(write);
   std::optional<Result<>> result;
-  Event must_end;
-  entry->second.must_end = &must_end;
-  TaskScope writer(volume_->get_runtime());
+  TaskScope writer(runtime);
   writer.spawn([&]() -> Task<> {
-    const Result<> ordered =
-        co_await wait_for_older_writes(entry->second.blocks, token, request.data.empty(), deadline);
-    if (ordered) {
-      result = co_await write_volume(*volume_, std::move(request), deadline);
-    } else {
-      result = ordered;
-    }
-    must_end.set();
+    result = co_await write_in_order(std::move(request), write, deadline);
+    write.must_check.set();
   });
-  co_await must_end.wait();
-  if (!result)
-    co_return make_error(ErrorCode::kSessionEnded, "a fence, a revocation or a trim of volume {} cancelled the write",
-                         record_.name());
-  if (*result) last_forwarded_write_time_ = volume_->get_runtime().now();
-  co_return std::move(*result);
+  // A part that has started ends by itself. The trim then asks again.
+  do {
+    co_await write.must_check.wait();
+    write.must_check.reset();
+    if (result) co_return std::move(*result);
+    if (write.is_cancelled) {
+      co_return make_error(ErrorCode::kSessionEnded, "a fence or a revocation of volume {} cancelled the write",
+                           record_.name());
+    }
+  } while (has_part_in_state(write.parts, WritePart::State::kStarted) ||
+           (!write.parts.empty() && !has_part_in_state(write.parts, WritePart::State::kUnstarted)));
+  runtime.count_event("gateway.write_interrupted_by_trim");
+  std::ranges::copy_if(write.parts, std::back_inserter(unstarted_parts),
+                       [](const WritePart& part) { return part.state == WritePart::State::kUnstarted; });
+  const bool has_started = unstarted_parts.size() < write.parts.size();
+  if (!has_started || has_part_in_state(write.parts, WritePart::State::kFailed)) unstarted_parts.clear();
+  co_return make_error(has_started ? ErrorCode::kNoSpace : ErrorCode::kConflict,
+                       "the cluster is full, and a trim of volume {} has overtaken the write", record_.name());
 }
 
 bool OwnedVolume::is_handoff_within_limits(TimePoint now) const {
@@ -299,7 +300,8 @@ bool OwnedVolume::is_handoff_within_limits(TimePoint now) const {
 }
 
 bool OwnedVolume::is_handoff_allowed(TimePoint now) const {
-  return volume_->get_phase() == Volume::Phase::kServing && now - last_use_time_ > kHandoffIdlePeriod;
+  return volume_->get_phase() == Volume::Phase::kServing && now - last_use_time_ > kHandoffIdlePeriod &&
+         !order_.has_local_write(now);
 }
 
 }  // namespace strew

@@ -2,6 +2,7 @@
 
 #include "volume/flush.h"
 #include "volume/index/checkpoint.h"
+#include "volume/index/volume_root.h"
 #include "volume/loss/loss_reports.h"
 
 namespace strew {
@@ -57,11 +58,15 @@ Task<Result<>> store_in_chunks(Volume& volume) {
 }
 
 // The size is checked here, because a release cannot be abandoned once it has been requested.
-Task<Result<Buffer>> prepare_released_root(Volume& volume) {
+Task<Result<Buffer>> prepare_released_root(Volume& volume, const WriteOrder& order) {
   CO_RETURN_IF_ERROR(co_await store_in_chunks(volume));
-  Buffer encoded = volume.encode_current_root(volume.get_state().get_root(), Volume::RootUse::kRelease);
+  const Buffer encoded = volume.encode_current_root(volume.get_state().get_root(), Volume::RootUse::kRelease);
   CO_RETURN_IF_ERROR(check_released_root_size(volume, encoded.size()));
-  co_return encoded;
+  // The limit is for the index. The history adds about 50 bytes.
+  CO_ASSIGN_OR_RETURN(wire::VolumeRoot root, decode_root(encoded.span()));
+  *root.mutable_writer_history() = order.get_history();
+  root.mutable_writer_history()->set_epoch(volume.get_epoch());
+  co_return encode_root(std::move(root));
 }
 
 }  // namespace
@@ -86,7 +91,7 @@ Result<> check_released_root_size(Volume& volume, size_t root_bytes) {
                     max_bytes);
 }
 
-Task<Result<>> release_volume(Volume& volume, MoveBatcher& batcher) {
+Task<Result<>> release_volume(Volume& volume, MoveBatcher& batcher, const WriteOrder& order) {
   VolumeContext& context = volume.get_context();
   if (volume.get_phase() != Volume::Phase::kServing)
     co_return make_error(ErrorCode::kBusy, "the volume is not serving");
@@ -95,7 +100,7 @@ Task<Result<>> release_volume(Volume& volume, MoveBatcher& batcher) {
   if (volume.get_phase() != Volume::Phase::kServing)
     co_return make_error(ErrorCode::kBusy, "the volume is not serving");
   volume.set_phase(Volume::Phase::kDraining);
-  const Result<Buffer> root = co_await prepare_released_root(volume);
+  const Result<Buffer> root = co_await prepare_released_root(volume, order);
   if (!root) {
     volume.set_phase(Volume::Phase::kServing);
     co_return std::unexpected(root.error());

@@ -3,6 +3,7 @@
 
 #include "gateway/ownership/adoption_scheduler.h"
 #include "gateway/ownership/move_batcher.h"
+#include "gateway/ownership/write_order.h"
 
 namespace strew {
 
@@ -16,7 +17,7 @@ Result<> check_released_root_size(Volume& volume, size_t root_bytes);
 
 // Stops the volume's writes, stores all of its state in chunks, and detaches it. On success the caller must close the
 // volume. On an error it is serving again. It never resumes while the outcome of the detach is unknown.
-Task<Result<>> release_volume(Volume& volume, MoveBatcher& batcher);
+Task<Result<>> release_volume(Volume& volume, MoveBatcher& batcher, const WriteOrder& order);
 
 // Carries a recovered volume into this journal and records that. The volume's epoch is one above the record's.
 // Returns the new record.

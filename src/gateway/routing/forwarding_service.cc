@@ -19,6 +19,7 @@ constexpr Duration kFenceTimeout = 400ms;
 constexpr Duration kForwardedFlagTimeout = 400ms;  // Below the forwarder's timeout.
 constexpr Duration kControllerCheckTimeout = 250ms;
 constexpr Duration kHandoffWaitTimeout = 500ms;  // Below the forwarder's timeout for a token.
+constexpr Duration kTokenWaitTimeout = 250ms;    // For space or for a turn. Below the forwarder's timeout, and a lease.
 constexpr uint64_t kMaxReadBytes = 32 * kMiB;
 constexpr uint64_t kByteAddressLimit = kBlockAddressLimit * kBlockBytes;
 
@@ -66,11 +67,104 @@ RequestDemand get_forward_demand(const wire::ForwardRequest& request) {
           .response_bytes = is_read ? std::min(request.size_bytes(), kMaxReadBytes) : 0};
 }
 
+bool is_token_update(const wire::ForwardRequest& request) {
+  return request.operation() == wire::ForwardRequest::RENEW_TOKEN ||
+         request.operation() == wire::ForwardRequest::AWAIT_TURN ||
+         request.operation() == wire::ForwardRequest::RETURN_TOKEN;
+}
+
 bool may_start_handoff(const wire::ForwardRequest& request) {
   const auto write_operation = request.is_deferred() ? wire::ForwardRequest::GET_TOKEN : wire::ForwardRequest::WRITE;
   return !request.declines_handoff() &&
          (request.operation() == write_operation || request.operation() == wire::ForwardRequest::READ ||
           request.operation() == wire::ForwardRequest::GET_ALLOCATION);
+}
+
+// An error that leaves the write unstarted or ends its session is that of the call. Any other one is in the reply.
+Result<ForwardReply> make_refusal(ForwardReply reply, const Error& error) {
+  if (error.code == ErrorCode::kConflict || error.code == ErrorCode::kNotOwner ||
+      error.code == ErrorCode::kSessionEnded)
+    return std::unexpected(error);
+  reply.body.set_error_code(std::to_underlying(error.code));
+  reply.body.set_error_message(error.message);
+  return reply;
+}
+
+std::optional<SessionCredential> get_credential(const wire::ForwardRequest& request) {
+  if (!request.has_credential_id()) return std::nullopt;
+  return SessionCredential{request.credential_id(), request.revocation_count()};
+}
+
+Result<> check_access(const OwnedVolume& owned, const wire::ForwardRequest& request) {
+  if (const auto credential = get_credential(request)) RETURN_IF_ERROR(owned.check_credential(*credential));
+  return owned.check_session(request.rollback_count(), request.fence_count());
+}
+
+uint64_t get_write_id(const wire::ForwardRequest& request, uint64_t token) {
+  return request.write_id() != 0 ? request.write_id() : token;
+}
+
+Task<Result<ForwardReply>> serve_token(OwnedVolume& owned, ExpectedWrites& expected_writes,
+                                       const wire::ForwardRequest& request, ForwardReply reply) {
+  Volume& volume = owned.get_volume();
+  const wire::ForwardRequest::TokenOptions& options = request.token_options();
+  if (options.needs_space() && owned.is_full()) {
+    const Result<> writable = co_await owned.wait_for_space(volume.get_runtime().now() + kTokenWaitTimeout);
+    if (!writable) co_return make_refusal(std::move(reply), writable.error());
+    CO_RETURN_IF_ERROR(check_access(owned, request));
+  }
+  if (owned.is_in_handoff() || owned.is_closed()) {
+    co_return make_error(ErrorCode::kNotOwner, "volume {} is being handed off", request.volume());
+  }
+  const bool is_renewed = request.has_token_options();
+  CO_ASSIGN_OR_RETURN(
+      const uint64_t token,
+      owned.take_position({.session = request.session(),
+                           .credential = get_credential(request),
+                           .writer_generation = request.writer_generation(),
+                           .blocks = get_touched_blocks(request.offset(), request.size_bytes()),
+                           .lease = is_renewed ? Duration(options.lease_ns()) : kUnrenewedLease,
+                           .has_large_payload = options.has_large_payload(),
+                           .may_arrive_out_of_turn = !is_renewed && request.size_bytes() > kMaxUnpacedPayloadBytes}));
+  const TimePoint now = volume.get_runtime().now();
+  expected_writes.expect_write(get_write_id(request, token), token, now + (is_renewed ? kMinLease : kUnrenewedLease));
+  reply.body.set_token(token);
+  reply.body.set_foreign_token(owned.get_order().get_foreign_token(request.session()));
+  reply.body.set_may_be_replaced(!volume.get_context().journal.get_lanes().has_recent_lease());
+  reply.body.set_clock_ns(now.time_since_epoch().count());
+  const bool has_turn = owned.try_take_turn(token);
+  reply.body.set_turn(has_turn ? wire::ForwardResponse::TURN_GRANTED : wire::ForwardResponse::TURN_PENDING);
+  co_return reply;
+}
+
+// They are served also for a volume that has left, because a reload waits for the writes that are in transit.
+Task<Result<ForwardReply>> serve_token_update(JournalOwner* owner, VolumeRouter& router, wire::ForwardRequest request) {
+  ExpectedWrites& expected_writes = router.get_expected_writes();
+  Runtime& runtime = router.get_services().runtime;
+  const std::shared_ptr<OwnedVolume> owned =
+      owner == nullptr ? nullptr : owner->find_volume(VolumeId{request.volume()});
+  ForwardReply reply;
+  if (request.operation() == wire::ForwardRequest::RETURN_TOKEN) {
+    const uint64_t token = expected_writes.remove_write(request.write_id()).value_or(request.token());
+    if (owned != nullptr) owned->return_position(token);
+    co_return reply;
+  }
+  expected_writes.renew_write(request.write_id(), runtime.now() + kMinLease);
+  if (owned == nullptr) co_return make_error(ErrorCode::kNotOwner, "volume {} has left this gateway", request.volume());
+  if (request.operation() == wire::ForwardRequest::RENEW_TOKEN) {
+    if (!owned->get_order().has_arrived(request.token())) {
+      CO_RETURN_IF_ERROR(owned->renew_position(request.token()));
+    } else {
+      reply.body.set_turn(wire::ForwardResponse::TURN_TAKEN);
+    }
+    co_return reply;
+  }
+  const Result<bool> has_turn = co_await owned->wait_for_turn(
+      request.token(), TimePoint(Duration(request.deadline_ns())), runtime.now() + kTokenWaitTimeout);
+  if (!has_turn) co_return make_refusal(std::move(reply), has_turn.error());
+  expected_writes.expect_write(request.write_id(), request.token(), runtime.now() + kMinLease);
+  reply.body.set_turn(*has_turn ? wire::ForwardResponse::TURN_GRANTED : wire::ForwardResponse::TURN_PENDING);
+  co_return reply;
 }
 
 Task<Result<ForwardReply>> serve_write(OwnedVolume& owned, Message<wire::ForwardRequest> request) {
@@ -80,18 +174,16 @@ Task<Result<ForwardReply>> serve_write(OwnedVolume& owned, Message<wire::Forward
     write.attempt = {
         {attempt.slot(), attempt.id()}, attempt.is_repeat(), attempt.is_renumbered(), attempt.tag_generation()};
   }
+  WriteParts unstarted_parts;
   const Result<> written =
-      co_await owned.write_forwarded(std::move(write), body.token(), TimePoint(Duration(body.deadline_ns())));
-  if (has_error(written, ErrorCode::kConflict) || has_error(written, ErrorCode::kNotOwner) ||
-      has_error(written, ErrorCode::kSessionEnded)) {
-    co_return std::unexpected(written.error());
-  }
+      co_await owned.write(std::move(write), body.token(), TimePoint(Duration(body.deadline_ns())), unstarted_parts);
   ForwardReply reply;
-  if (!written) {
-    reply.body.set_error_code(std::to_underlying(written.error().code));
-    reply.body.set_error_message(written.error().message);
+  if (written) co_return reply;
+  for (const WritePart& part : unstarted_parts) {
+    reply.body.add_unstarted_ranges(part.offset);
+    reply.body.add_unstarted_ranges(part.size_bytes);
   }
-  co_return reply;
+  co_return make_refusal(std::move(reply), written.error());
 }
 
 Task<Result<ForwardReply>> serve_fence(JournalOwner* owner, VolumeRouter& router, wire::ForwardRequest request) {
@@ -140,11 +232,14 @@ Task<Result<ForwardReply>> serve_client_flag_read(JournalOwner* owner, ClientFla
 Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, VolumeRouter& router,
                                            Message<wire::ForwardRequest> request) {
   const wire::ForwardRequest& body = request.body;
-  const ScopeExit end_write([&router, token = body.token()] { router.get_expected_writes().remove_token(token); });
+  const uint64_t write_id = get_write_id(body, body.token());
+  const bool is_write = body.operation() == wire::ForwardRequest::WRITE;
+  if (is_write) router.get_expected_writes().expect_write(write_id, body.token(), kNoDeadline);
+  const ScopeExit end_write([&] {
+    if (is_write) router.get_expected_writes().remove_write(write_id);
+  });
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, body.volume()));
-  std::optional<SessionCredential> credential;
-  if (body.has_credential_id()) credential = {body.credential_id(), body.revocation_count()};
-  if (credential) CO_RETURN_IF_ERROR(owned->check_credential(*credential));
+  if (const auto credential = get_credential(body)) CO_RETURN_IF_ERROR(owned->check_credential(*credential));
   Volume& volume = owned->get_volume();
   const TimePoint now = volume.get_runtime().now();
   ForwardReply reply;
@@ -165,7 +260,11 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, VolumeRouter& ro
   if (body.operation() == wire::ForwardRequest::OPEN_SESSION) {
     CO_RETURN_IF_ERROR(
         co_await owned->open_session(body.session(), body.rollback_count(), body.fence_count(), now + kFenceTimeout));
-    reply.body.set_foreign_token(owned->get_foreign_token(body.session()));
+    reply.body.set_foreign_token(owned->get_order().get_foreign_token(body.session()));
+    if (body.needs_writer_generation()) {
+      CO_ASSIGN_OR_RETURN(const uint64_t generation, owned->add_exclusive_writer());
+      reply.body.set_writer_generation(generation);
+    }
     co_return reply;
   }
   CO_RETURN_IF_ERROR(owned->check_session(body.rollback_count(), body.fence_count()));
@@ -177,19 +276,10 @@ Task<Result<ForwardReply>> serve_forwarded(JournalOwner* owner, VolumeRouter& ro
   CO_RETURN_IF_ERROR(validate_request(request));
   if (may_start_handoff(body) && owned->is_handoff_within_limits(now)) owner->offer_handoff(owned);
   if (body.operation() == wire::ForwardRequest::GET_TOKEN) {
-    // The write would need another token from the next owner. Each may cost a probe, of which a connection has few.
-    if (volume.get_phase() == Volume::Phase::kDraining || volume.get_phase() == Volume::Phase::kReleasing) {
-      co_return make_error(ErrorCode::kNotOwner, "volume {} is being handed off", body.volume());
-    }
-    reply.body.set_token(owned->issue_token(body.session(), credential, body.offset(), body.size_bytes()));
-    reply.body.set_foreign_token(owned->get_foreign_token(body.session()));
-    reply.body.set_may_be_replaced(!volume.get_context().journal.get_lanes().has_recent_lease());
-    router.get_expected_writes().add_token(reply.body.token(), now);
-    reply.body.set_clock_ns(now.time_since_epoch().count());
-    co_return reply;
+    co_return co_await serve_token(*owned, router.get_expected_writes(), body, std::move(reply));
   }
   volume.get_runtime().count_event("forward.request_served");
-  if (body.operation() == wire::ForwardRequest::WRITE) co_return co_await serve_write(*owned, std::move(request));
+  if (is_write) co_return co_await serve_write(*owned, std::move(request));
   const TimePoint deadline =
       now + (reply.body.waits_without_limit() ? kUnlimitedTimeout : router.get_settings().read_timeout);
   if (body.operation() == wire::ForwardRequest::READ) {
@@ -283,7 +373,7 @@ Task<Result<Message<wire::CaptureSnapshotResponse>>> serve_capture(JournalOwner*
                       find_volume_at_epoch(owner, request.volume(), request.epoch()));
   Volume& volume = owned->get_volume();
   const TimePoint deadline = volume.get_runtime().now() + kCaptureStartTimeout;
-  const uint64_t content_version = request.has_known_content_version() ? owned->get_content_version() : 0;
+  const uint64_t content_version = request.has_known_content_version() ? owned->get_order().get_content_version() : 0;
   Message<wire::CaptureSnapshotResponse> reply;
   if (content_version != 0 && content_version == request.known_content_version()) {
     CO_RETURN_IF_ERROR(co_await owned->confirm_ownership(deadline));
@@ -296,7 +386,7 @@ Task<Result<Message<wire::CaptureSnapshotResponse>>> serve_capture(JournalOwner*
   if (content_version != 0)
     CO_RETURN_IF_ERROR(co_await journal.wait_until_acknowledged(journal.get_last_sequence(), deadline));
   CO_ASSIGN_OR_RETURN(const Buffer root, co_await capture_snapshot(volume, deadline, request.hold_id()));
-  if (owned->get_content_version() == content_version) reply.body.set_content_version(content_version);
+  if (owned->get_order().get_content_version() == content_version) reply.body.set_content_version(content_version);
   reply.body.set_root(std::string(to_string_view(root.span())));
   reply.body.set_live_bytes(get_live_bytes(volume));
   co_return reply;
@@ -355,6 +445,7 @@ void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>
         if (request.body.operation() == wire::ForwardRequest::READ_CLIENT_FLAG) {
           return serve_client_flag_read(owner.get(), router.get_client_flags(), std::move(request.body));
         }
+        if (is_token_update(request.body)) return serve_token_update(owner.get(), router, std::move(request.body));
         if (must_hand_off_first(owner.get(), request.body, router.get_services().runtime.now())) {
           return hand_off_before_write(owner, router, std::move(request));
         }

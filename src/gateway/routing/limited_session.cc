@@ -14,6 +14,7 @@ class LimitedSession final : public Session {
       : session_(std::move(session)), routed_(routed), meter_(meter) {}
 
   Task<Result<>> attach_client(const Socket& socket) override { return session_->attach_client(socket); }
+  Task<Result<>> make_exclusive() override { return session_->make_exclusive(); }
   wire::KeptSession save_session() const override { return session_->save_session(); }
   Task<Result<>> attach_kept_client(const Socket& socket, wire::KeptSession saved) override {
     return session_->attach_kept_client(socket, std::move(saved));

@@ -1,14 +1,12 @@
 #include "gateway/routing/routed_session.h"
 
 #include "base/deadline.h"
-#include "base/scope_exit.h"
 #include "protocol/gateway_methods.h"
 #include "volume/volume_reader.h"
 
 namespace strew {
 namespace {
 
-constexpr Duration kTokenTimeout = 1s;
 constexpr Duration kOwnershipCheckTimeout = 1s;
 constexpr Duration kFencedOwnerRetryDelay = 10ms;
 constexpr Duration kRouteCheckInterval = 1s;
@@ -21,25 +19,6 @@ constexpr Duration kReservationTimeout = 1s;
 // A session counts as throttled for this long after a delayed request.
 constexpr Duration kThrottledPeriod = 1s;
 constexpr uint64_t kReservationSlotBytes = 64 * kKiB;
-
-Task<Result<>> return_result(Result<> result) { co_return result; }
-
-static_assert(kAnyRangeWithoutData.size_bytes == kBlockAddressLimit * kBlockBytes);
-
-bool is_in_handoff(const OwnedVolume& owned) {
-  const Volume::Phase phase = owned.get_volume().get_phase();
-  return phase == Volume::Phase::kDraining || phase == Volume::Phase::kReleasing;
-}
-
-WriteRequest make_write_request(WriteContent content) {
-  return {content.offset, content.size_bytes, std::move(content.data)};
-}
-
-// The content of a deferred write is valid for only one token, so route_request must not repeat it.
-Result<> prevent_repetition(Result<> result) {
-  if (has_error(result, ErrorCode::kNotOwner)) result.error().code = ErrorCode::kConflict;
-  return result;
-}
 
 }  // namespace
 
@@ -74,6 +53,11 @@ Task<Result<>> RoutedSession::open_at_owner(TimePoint deadline) {
   co_return {};
 }
 
+Task<Result<>> RoutedSession::make_exclusive() {
+  CO_RETURN_IF_ERROR(co_await order_forwarded_writes(runtime_.now() + kOpenSessionTimeout, /*is_exclusive=*/true));
+  co_return {};
+}
+
 Task<Result<>> RoutedSession::attach_client(const Socket& socket) {
   client_key_.identity = socket.get_peer_identity();
   CO_RETURN_IF_ERROR(router_.get_settings().stored_clients.check_reconnect(client_key_, rollback_count_, volume_name_));
@@ -91,6 +75,9 @@ wire::KeptSession RoutedSession::save_session() const {
   saved.set_export_name(export_name_);
   saved.set_uses_volume_name(client_key_.uses_volume_name);
   saved.set_rollback_count(rollback_count_);
+  saved.set_id(id_);
+  if (checked_foreign_token_) saved.set_checked_foreign_token(*checked_foreign_token_);
+  saved.set_writer_generation(writer_generation_);
   return saved;
 }
 
@@ -102,12 +89,15 @@ Task<Result<>> RoutedSession::attach_kept_client(const Socket& socket, wire::Kep
   client_key_.identity = socket.get_peer_identity();
   router_.get_clients().add_kept_connection(client_key_);
   client_ = &socket;
-  // The client's input is older than this session, and a close may be hidden behind it.
-  checked_foreign_token_.reset();
+  // The client's input is older than this session, so only the checks of the saved one apply to it.
+  checked_foreign_token_ =
+      saved.has_checked_foreign_token() ? std::optional(saved.checked_foreign_token()) : std::nullopt;
+  if (saved.id() != 0) id_ = saved.id();
+  writer_generation_ = saved.writer_generation();
   co_return co_await record_client();
 }
 
-Task<Result<uint64_t>> RoutedSession::order_forwarded_writes(TimePoint deadline) {
+Task<Result<uint64_t>> RoutedSession::order_forwarded_writes(TimePoint deadline, bool is_exclusive) {
   while (true) {
     CO_ASSIGN_OR_RETURN(const Destination destination, co_await router_.find_destination(*route_, deadline));
     if (destination.local != nullptr) {
@@ -123,16 +113,27 @@ Task<Result<uint64_t>> RoutedSession::order_forwarded_writes(TimePoint deadline)
       }
       const Result<> opened =
           co_await destination.local->open_session(id_, rollback_count_, end_.fence_count, deadline);
-      if (opened) co_return destination.local->get_foreign_token(id_);
+      if (opened && is_exclusive) {
+        const Result<uint64_t> generation = destination.local->add_exclusive_writer();
+        if (!generation) {
+          const Result<> waited = co_await destination.local->get_volume().wait_until_writable(deadline);
+          if (!has_error(waited, ErrorCode::kNotOwner)) CO_RETURN_IF_ERROR(waited);
+          co_await yield_to_io();
+          continue;
+        }
+        writer_generation_ = *generation;
+      }
+      if (opened) co_return destination.local->get_order().get_foreign_token(id_);
       if (opened.error().code == ErrorCode::kSessionEnded || runtime_.now() >= deadline) {
         co_return std::unexpected(opened.error());
       }
       co_await yield_to_io();  // The journal was fenced.
       continue;
     }
-    const auto reply =
-        co_await forward_query(destination.remote_address, make_request(wire::ForwardRequest::OPEN_SESSION, 0, 0),
-                               runtime_.now() + kTokenTimeout);
+    wire::ForwardRequest request = make_request(wire::ForwardRequest::OPEN_SESSION, 0, 0);
+    request.set_needs_writer_generation(is_exclusive);
+    const auto reply = co_await forward_query(destination.remote_address, request, runtime_.now() + kTokenTimeout);
+    if (reply && is_exclusive) writer_generation_ = reply->body.writer_generation();
     if (reply) co_return reply->body.foreign_token();
     if (reply.error().code == ErrorCode::kSessionEnded) co_return std::unexpected(reply.error());
     route_->needs_lookup = true;
@@ -154,11 +155,9 @@ bool RoutedSession::needs_probe(uint64_t foreign_token) const {
   return checked_foreign_token_ != foreign_token && close_detector_ != nullptr && close_detector_->may_hide_close();
 }
 
-Task<Result<>> RoutedSession::probe_client(TimePoint deadline) {
-  Result<> result = co_await await_with_deadline(close_detector_->confirm_open(), deadline);
-  if (has_error(result, ErrorCode::kSessionEnded)) runtime_.count_event("gateway.abandoned_write_dropped");
-  if (!has_error(result, ErrorCode::kTimeout)) co_return result;
-  co_return make_error(ErrorCode::kTooFewHomes, "the write timed out behind earlier requests of its connection");
+bool RoutedSession::may_have_closed() const {
+  return client_ != nullptr && (client_->get_peer_state() != PeerState::kConnected ||
+                                (close_detector_ != nullptr && close_detector_->may_hide_close()));
 }
 
 Result<> RoutedSession::check_local_access(const OwnedVolume& owned) const {
@@ -259,16 +258,17 @@ Task<Result<std::vector<AllocationExtent>>> RoutedSession::get_allocation(uint64
 
 Task<Result<>> RoutedSession::write(uint64_t offset, Buffer data) {
   const uint64_t size_bytes = data.size();
-  return route_write({offset, size_bytes, std::move(data)});
+  return route_write({.request = {offset, size_bytes, std::move(data)}, .data_bytes = size_bytes});
 }
 
 Task<Result<>> RoutedSession::write_zeros(uint64_t offset, uint64_t size_bytes) {
-  return route_write({offset, size_bytes});
+  return route_write({.request = {offset, size_bytes}});
 }
 
 Task<Result<>> RoutedSession::write_once(uint64_t offset, uint64_t size_bytes, Buffer data,
                                          ClientWriteAttempt attempt) {
-  return route_write({.offset = offset, .size_bytes = size_bytes, .data = std::move(data), .attempt = attempt});
+  const uint64_t data_bytes = data.size();
+  return route_write({.request = {offset, size_bytes, std::move(data), attempt}, .data_bytes = data_bytes});
 }
 
 // At another owner, the tags stay until the slots are reused.
@@ -284,87 +284,33 @@ uint32_t RoutedSession::get_tag_generation() const {
   return route_->tag_generation;
 }
 
-template <typename Attempt>
-Task<Result<>> RoutedSession::route_write_attempts(Attempt attempt) {
-  Result<> result = co_await route_request<void>(
-      has_write_timeout_ ? choose_timeout(router_.get_settings().write_timeout) : kUnlimitedTimeout, std::ref(attempt));
+Task<Result<>> RoutedSession::write_deferred(WriteBounds bounds, WriteSource& source) {
+  return route_write(
+      {.request = {bounds.offset, bounds.size_bytes}, .source = &source, .data_bytes = bounds.data_bytes});
+}
+
+Task<Result<>> RoutedSession::route_write(RoutedWrite write) {
+  const Duration timeout =
+      has_write_timeout_ ? choose_timeout(router_.get_settings().write_timeout) : kUnlimitedTimeout;
+  const TimePoint start_time = runtime_.now();
+  const auto attempt = [&](const Destination& destination, TimePoint deadline) {
+    return attempt_write(destination, write, deadline);
+  };
+  Result<> result = co_await route_request<void>(timeout, attempt);
+  // After a trim has interrupted the write, each part that had not started takes a position of its own.
+  const WriteParts parts = std::exchange(write.unstarted_parts, {});
+  const WriteRequest request = parts.empty() ? WriteRequest() : write.request;
+  for (const WritePart& part : parts) {
+    write.request = request.slice(part.offset, part.size_bytes);
+    write.data_bytes = write.request.data.size();
+    result = co_await route_request<void>(timeout - (runtime_.now() - start_time), attempt);
+    if (!result) break;
+  }
   if (result) last_write_time_ = runtime_.now();
   // An unreachable owner is as retryable as unreachable disks.
   if (has_error(result, ErrorCode::kUnavailable)) result.error().code = ErrorCode::kTooFewHomes;
   if (has_error(result, ErrorCode::kTooFewHomes)) runtime_.count_event("gateway.write_refused_too_few_homes");
   if (has_error(result, ErrorCode::kNoSpace)) runtime_.count_event("gateway.write_refused_no_space");
-  co_return result;
-}
-
-Task<Result<>> RoutedSession::route_write(WriteRequest request) {
-  return route_write_attempts([this, request = std::move(request)](const Destination& destination, TimePoint deadline) {
-    return destination.local != nullptr ? write_local(*destination.local, request, deadline)
-                                        : forward_write(destination.remote_address, request, deadline);
-  });
-}
-
-Task<Result<>> RoutedSession::write_deferred(WriteBounds bounds, WriteSource& source) {
-  return route_write_attempts([this, bounds, &source](const Destination& destination, TimePoint deadline) {
-    return destination.local != nullptr ? write_deferred_locally(*destination.local, bounds, source, deadline)
-                                        : forward_deferred_write(destination.remote_address, bounds, source, deadline);
-  });
-}
-
-Task<Result<>> RoutedSession::wait_for_handoff(OwnedVolume& owned, TimePoint deadline) {
-  CO_RETURN_IF_ERROR(co_await owned.get_volume().wait_until_writable(deadline));
-  co_return make_error(ErrorCode::kNotOwner, "the handoff of volume {} was abandoned", volume_name_);
-}
-
-Task<Result<>> RoutedSession::write_deferred_locally(OwnedVolume& owned, WriteBounds bounds, WriteSource& source,
-                                                     TimePoint deadline) {
-  if (is_in_handoff(owned)) co_return co_await wait_for_handoff(owned, deadline);
-  const uint64_t token = owned.issue_token(id_, credential_, bounds.offset, bounds.size_bytes);
-  const ScopeExit revoke_if_unused([&] { owned.revoke_token(token); });
-  CO_ASSIGN_OR_RETURN(WriteContent content, co_await source.receive_write());
-  if (owned.is_closed()) co_return make_error(ErrorCode::kConflict, "volume {} has left this gateway", volume_name_);
-  if (content.size_bytes == 0) co_return {};
-  co_return prevent_repetition(co_await owned.write_forwarded(make_write_request(std::move(content)), token, deadline));
-}
-
-Task<Result<>> RoutedSession::forward_deferred_write(std::string address, WriteBounds bounds, WriteSource& source,
-                                                     TimePoint deadline) {
-  wire::ForwardRequest request = make_request(wire::ForwardRequest::GET_TOKEN, bounds.offset, bounds.size_bytes);
-  request.set_is_deferred(true);
-  CO_ASSIGN_OR_RETURN(const wire::ForwardResponse token, co_await fetch_token(address, std::move(request), deadline));
-  const TimePoint token_time = runtime_.now();
-  CO_ASSIGN_OR_RETURN(WriteContent content, co_await source.receive_write());
-  if (has_ended(runtime_.now())) co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
-  if (content.size_bytes == 0) co_return {};
-  const Result<> result = co_await send_write(address, make_write_request(std::move(content)), /*is_deferred=*/true,
-                                              token, token_time, deadline);
-  if (has_error(result, ErrorCode::kNotOwner)) route_->needs_lookup = true;
-  co_return prevent_repetition(result);
-}
-
-// The caller awaits the task at once, so the write gets its token with no suspension after the check.
-Task<Result<>> RoutedSession::write_local(OwnedVolume& owned, const WriteRequest& request, TimePoint deadline) {
-  // Only a write with an issued token can be cancelled by a trim that would otherwise wait for it on a full cluster.
-  const bool may_block_trims = route_->waits_without_limit && close_detector_ != nullptr && !request.data.empty();
-  if (may_block_trims || needs_probe(owned.get_foreign_token(id_)))
-    return write_local_after_probe(owned, request, deadline);
-  Result<> checked = check_not_abandoned(owned.get_foreign_token(id_));
-  return checked ? owned.write_local(request, id_, client_, close_detector_, deadline)
-                 : return_result(std::move(checked));
-}
-
-Task<Result<>> RoutedSession::write_local_after_probe(OwnedVolume& owned, WriteRequest request, TimePoint deadline) {
-  // The next owner would need another probe, of which a connection has few. The retry also detects a fence.
-  if (is_in_handoff(owned) && needs_probe(owned.get_foreign_token(id_)))
-    co_return co_await wait_for_handoff(owned, deadline);
-  const uint64_t token = owned.issue_token(id_, credential_, request.offset, request.size_bytes);
-  const uint64_t foreign_token = owned.get_foreign_token(id_);
-  const TimePoint start_time = runtime_.now();
-  // The probe may wait for the reply to an earlier write, whose own deadline bounds that.
-  if (needs_probe(foreign_token)) CO_RETURN_IF_ERROR(co_await probe_client(kNoDeadline));
-  CO_RETURN_IF_ERROR(check_not_abandoned(foreign_token));
-  deadline = postpone_deadline(deadline, start_time, last_write_time_);
-  Result<> result = co_await owned.write_forwarded(std::move(request), token, deadline);
-  if (has_error(result, ErrorCode::kConflict)) result.error().code = ErrorCode::kNotOwner;
   co_return result;
 }
 
@@ -425,7 +371,7 @@ wire::ForwardRequest RoutedSession::make_request(wire::ForwardRequest::Operation
 
 Task<Result<Message<wire::ForwardResponse>>> RoutedSession::call_owner(std::string address,
                                                                        wire::ForwardRequest request,
-                                                                       CallOptions options) {
+                                                                       CallOptions options, TimePoint deadline) {
   const Duration timeout = request.operation() == wire::ForwardRequest::WRITE ? kFormerOwnerWriteTimeout : Duration();
   Result<Message<wire::ForwardResponse>> reply;
   Event has_returned;
@@ -434,8 +380,12 @@ Task<Result<Message<wire::ForwardResponse>>> RoutedSession::call_owner(std::stri
     reply = co_await router_.get_services().rpc.call(kForward, address, request, std::move(options));
     has_returned.set();
   });
-  TimePoint owner_time = runtime_.now();
+  const TimePoint start_time = runtime_.now();
+  TimePoint owner_time = start_time;
   while (!co_await has_returned.wait(runtime_.now() + kRouteCheckInterval)) {
+    if (runtime_.now() >= deadline && route_->read_timeout_time > start_time) {
+      co_return make_error(ErrorCode::kTimeout, "the reads of volume {} time out at {}", volume_name_, address);
+    }
     if (route_->remote_address == address) {
       owner_time = runtime_.now();
     } else if (runtime_.now() - owner_time >= timeout) {
@@ -448,7 +398,12 @@ Task<Result<Message<wire::ForwardResponse>>> RoutedSession::call_owner(std::stri
 Task<Result<Message<wire::ForwardResponse>>> RoutedSession::forward_query(const std::string& address,
                                                                           wire::ForwardRequest request,
                                                                           TimePoint deadline) {
-  auto reply = co_await call_owner(address, std::move(request), {.timeout = deadline - runtime_.now()});
+  // Only the owner can tell a read in queues that advance from one that is stuck, so it applies the timeout.
+  const bool is_read = request.operation() == wire::ForwardRequest::READ;
+  const Duration timeout = is_read ? kUnlimitedTimeout : deadline - runtime_.now();
+  auto reply = co_await call_owner(address, std::move(request), {.timeout = timeout}, is_read ? deadline : kNoDeadline);
+  if (is_read && !reply && !has_error(reply, ErrorCode::kDataLoss) && runtime_.now() >= deadline)
+    route_->read_timeout_time = runtime_.now();
   const bool is_unreachable = has_error(reply, ErrorCode::kUnavailable) || has_error(reply, ErrorCode::kTimeout);
   route_->has_owner_failed = is_unreachable || has_error(reply, ErrorCode::kNotOwner);
   route_->unreachable_address = is_unreachable ? address : "";
@@ -482,71 +437,6 @@ Task<Result<std::vector<AllocationExtent>>> RoutedSession::forward_allocation(st
   std::vector<AllocationExtent> extents;
   for (const uint64_t value : reply.body.allocation()) extents.push_back({value / 2, value % 2 == 1});
   co_return extents;
-}
-
-Task<Result<wire::ForwardResponse>> RoutedSession::fetch_token(std::string address, wire::ForwardRequest request,
-                                                               TimePoint& deadline) {
-  CO_ASSIGN_OR_RETURN(auto token, co_await forward_query(address, std::move(request), runtime_.now() + kTokenTimeout));
-  if (route_->waits_without_limit) deadline = runtime_.now() + kUnlimitedTimeout;  // The reply may have changed it.
-  // A write to a replaced owner would have an unknown outcome, which ends the session.
-  if (token.body.may_be_replaced()) {
-    route_->needs_lookup = true;
-    const Result<Destination> destination = co_await router_.find_destination(*route_, deadline);
-    if (destination && destination->remote_address != address) {
-      co_return make_error(ErrorCode::kNotOwner, "{} no longer serves volume {}", address, volume_name_);
-    }
-  }
-  co_return std::move(token.body);
-}
-
-Task<Result<>> RoutedSession::forward_write(std::string address, WriteRequest request, TimePoint deadline) {
-  // Fetching the token first also keeps the write from being sent to an owner that is already dead.
-  CO_ASSIGN_OR_RETURN(
-      const wire::ForwardResponse token,
-      co_await fetch_token(address, make_request(wire::ForwardRequest::GET_TOKEN, request.offset, request.size_bytes),
-                           deadline));
-  if (needs_probe(token.foreign_token())) CO_RETURN_IF_ERROR(co_await probe_client(deadline));
-  const TimePoint now = runtime_.now();
-  if (has_ended(now)) co_return make_error(ErrorCode::kSessionEnded, "the session has ended");
-  CO_RETURN_IF_ERROR(check_not_abandoned(token.foreign_token()));
-  co_return co_await send_write(std::move(address), std::move(request), /*is_deferred=*/false, token, now, deadline);
-}
-
-Task<Result<>> RoutedSession::send_write(std::string address, WriteRequest request, bool is_deferred,
-                                         const wire::ForwardResponse& token, TimePoint token_time, TimePoint deadline) {
-  wire::ForwardRequest message = make_request(wire::ForwardRequest::WRITE, request.offset, request.size_bytes);
-  if (request.attempt) {
-    message.mutable_attempt()->set_slot(request.attempt->tag.slot);
-    message.mutable_attempt()->set_id(request.attempt->tag.id);
-    message.mutable_attempt()->set_is_repeat(request.attempt->is_repeat);
-    message.mutable_attempt()->set_is_renumbered(request.attempt->is_renumbered);
-    message.mutable_attempt()->set_tag_generation(request.attempt->tag_generation);
-  }
-  message.set_is_deferred(is_deferred);
-  message.set_token(token.token());
-  // The owner's clock reaches this no later than this clock reaches the deadline, at rates within 5%.
-  message.set_deadline_ns(token.clock_ns() + ((deadline - token_time) * 95 / 100).count());
-  // The owner may postpone the deadline. If it falls silent, the connection's own timeout ends the call.
-  CallOptions options{.timeout = kUnlimitedTimeout, .channel = Channel::kBulk, .flow = message.volume()};
-  if (!request.data.empty()) options.payload = {request.data};
-  const auto reply = co_await call_owner(address, message, std::move(options));
-  if (reply && reply->body.error_code() == 0) {
-    route_->last_reply_time = runtime_.now();
-    co_return {};
-  }
-  if (reply)
-    co_return std::unexpected(Error{static_cast<ErrorCode>(reply->body.error_code()), reply->body.error_message()});
-  const ErrorCode code = reply.error().code;
-  if (code == ErrorCode::kNotOwner || code == ErrorCode::kConflict || code == ErrorCode::kBusy) {
-    co_return make_error(ErrorCode::kNotOwner, "{}", reply.error().message);
-  }
-  // Before the client learns anything, the write must have become unable to follow a later one. This fails only at the
-  // deadline, or after a fence or a rollback, which have the same effect.
-  runtime_.count_event("forward.outcome_unknown");
-  route_->needs_lookup = true;
-  (void)co_await order_forwarded_writes(deadline);
-  co_return make_error(ErrorCode::kSessionEnded, "the outcome of a forwarded write is unknown: {}",
-                       reply.error().message);
 }
 
 }  // namespace strew

@@ -10,11 +10,12 @@
 // A deferred write needs no such check: its client sends the content only once the write has its position.
 #pragma once
 
+#include "gateway/close_detector.h"
 #include "gateway/routing/volume_router.h"
 
 namespace strew {
 
-class RoutedSession final : public Session {
+class RoutedSession final : public Session, private WriteSender {
  public:
   // record is the one that the client's export name resolved to. The route's may be newer.
   RoutedSession(VolumeRouter& router, std::shared_ptr<Route> route, const wire::VolumeRecord& record,
@@ -26,6 +27,7 @@ class RoutedSession final : public Session {
   // It must succeed before any other use of the session.
   Task<Result<>> open_at_owner(TimePoint deadline);
 
+  Task<Result<>> make_exclusive() override;
   Task<Result<>> attach_client(const Socket& socket) override;
   wire::KeptSession save_session() const override;
   Task<Result<>> attach_kept_client(const Socket& socket, wire::KeptSession saved) override;
@@ -56,6 +58,18 @@ class RoutedSession final : public Session {
   Task<> wait_for_admission(uint64_t size_bytes, IoMeter& meter, std::function<void()> report_delay);
 
  private:
+  static constexpr Duration kTokenTimeout = 1s;
+
+  // A write, through all of its attempts.
+  struct RoutedWrite {
+    WriteRequest request;           // Only its bounds, if source is set.
+    WriteSource* source = nullptr;  // Of a deferred write.
+    uint64_t data_bytes = 0;
+    WriteParts unstarted_parts;  // As for OwnedVolume::write.
+  };
+  class LocalPosition;
+  class RemotePosition;
+
   // Runs attempt(destination, deadline) until it returns anything but kNotOwner.
   template <typename T, typename Attempt>
   Task<Result<T>> route_request(Duration timeout, Attempt attempt);
@@ -67,31 +81,30 @@ class RoutedSession final : public Session {
   Result<> check_local_access(const OwnedVolume& owned) const;
   bool has_ended(TimePoint now);
   // Orders all later writes to the volume after those that have been forwarded so far. Returns the foreign token.
-  Task<Result<uint64_t>> order_forwarded_writes(TimePoint deadline);
+  // With is_exclusive it also sets writer_generation_.
+  Task<Result<uint64_t>> order_forwarded_writes(TimePoint deadline, bool is_exclusive = false);
+  bool may_have_closed() const override;
   // Returns kSessionEnded if the write with foreign_token may have been sent after the client closed its connection.
   Result<> check_not_abandoned(uint64_t foreign_token);
   // True if probe_client must precede check_not_abandoned. The write holds a token meanwhile.
   bool needs_probe(uint64_t foreign_token) const;
-  Task<Result<>> probe_client(TimePoint deadline);
-  Task<Result<>> write_local_after_probe(OwnedVolume& owned, WriteRequest request, TimePoint deadline);
-  // As route_request, with the timeout and the errors of a write.
-  template <typename Attempt>
-  Task<Result<>> route_write_attempts(Attempt attempt);
-  Task<Result<>> route_write(WriteRequest request);
-  // Returns kNotOwner after a handoff in progress has ended, since the next owner would not know this one's token.
-  Task<Result<>> wait_for_handoff(OwnedVolume& owned, TimePoint deadline);
-  Task<Result<>> write_deferred_locally(OwnedVolume& owned, WriteBounds bounds, WriteSource& source,
-                                        TimePoint deadline);
-  Task<Result<>> forward_deferred_write(std::string address, WriteBounds bounds, WriteSource& source,
-                                        TimePoint deadline);
-  Task<Result<>> write_local(OwnedVolume& owned, const WriteRequest& request, TimePoint deadline);
+  Task<Result<>> route_write(RoutedWrite write);
+  // Takes one position and runs the write in it. Returns kNotOwner if the write has not started and may be repeated.
+  Task<Result<>> attempt_write(const Destination& destination, RoutedWrite& write, TimePoint deadline);
+  template <typename Position>
+  Task<Result<>> attempt_in_position(Destination destination, RoutedWrite& write, TimePoint deadline);
+  // Waits for the probe or for the content of a deferred write, and renews the position while the client advances.
+  template <typename Position>
+  Task<Result<WriteRequest>> wait_for_client(Position& position, const RoutedWrite& write);
+  Duration choose_lease(const RoutedWrite& write) const;
   Task<Result<Duration>> reserve_request(Destination destination, uint64_t size_bytes);
 
   wire::ForwardRequest make_request(wire::ForwardRequest::Operation operation, uint64_t offset,
                                     uint64_t size_bytes) const;
   // It also ends, with kUnavailable, if the route no longer leads to address. A replaced owner may never learn of it.
+  // After deadline it ends, with kTimeout, once the owner has let another read of the volume time out.
   Task<Result<Message<wire::ForwardResponse>>> call_owner(std::string address, wire::ForwardRequest request,
-                                                          CallOptions options);
+                                                          CallOptions options, TimePoint deadline = kNoDeadline);
   // For requests without side effects. A failure to reach the owner becomes kNotOwner.
   Task<Result<Message<wire::ForwardResponse>>> forward_query(const std::string& address, wire::ForwardRequest request,
                                                              TimePoint deadline);
@@ -99,13 +112,6 @@ class RoutedSession final : public Session {
   Task<Result<std::vector<AllocationExtent>>> forward_allocation(std::string address, uint64_t offset,
                                                                  uint64_t size_bytes, uint32_t max_extent_count,
                                                                  TimePoint deadline);
-  Task<Result<>> forward_write(std::string address, WriteRequest request, TimePoint deadline);
-  // It may extend the deadline.
-  Task<Result<wire::ForwardResponse>> fetch_token(std::string address, wire::ForwardRequest request,
-                                                  TimePoint& deadline);
-  // token is the reply that arrived at token_time. Returns kNotOwner if the write has not started.
-  Task<Result<>> send_write(std::string address, WriteRequest request, bool is_deferred,
-                            const wire::ForwardResponse& token, TimePoint token_time, TimePoint deadline);
 
   VolumeRouter& router_;
   Runtime& runtime_;
@@ -120,6 +126,11 @@ class RoutedSession final : public Session {
   const Socket* client_ = nullptr;
   CloseDetector* close_detector_ = nullptr;
   std::optional<uint64_t> checked_foreign_token_;  // The client was connected after this token was issued.
+  uint64_t writer_generation_ = 0;                 // 0 unless the session is exclusive.
+  uint64_t next_write_id_ = id_;
+  Duration extended_lease_{};  // It applies for a while after a write has lost its position.
+  TimePoint position_loss_time_ = TimePoint::min();
+  bool has_slow_source_ = false;  // The last range of a discard took longer than a lease.
   bool has_disconnect_request_ = false;
   bool has_write_timeout_ = true;
   TimePoint last_write_time_;  // Of a success. Waiting behind such writes extends a deadline.

@@ -33,7 +33,7 @@ VolumeRouter::VolumeRouter(ClusterServices services, const GatewaySettings& sett
       co_await sleep_for(kPauseCheckInterval);
       check_for_pause(services_.runtime.now());
       expire_routes(services_.runtime.now());
-      expected_writes_.remove_old_tokens(services_.runtime.now());
+      expected_writes_.remove_expired_writes(services_.runtime.now());
       invalidate_idle_limits();
     }
   });

@@ -41,7 +41,8 @@ struct Route {
   TimePoint reservation_failure_time;
   IntrusiveList<SessionEnd> sessions;
   TimePoint last_use_time;
-  TimePoint last_reply_time;  // Of a forwarded read or write that succeeded.
+  TimePoint last_reply_time;    // Of a forwarded read or write that succeeded.
+  TimePoint read_timeout_time;  // When the owner last failed a read that had used up its timeout.
 };
 
 // Exactly one is set.
@@ -95,6 +96,8 @@ class VolumeRouter final : public SessionProvider {
   Event& get_stop_event() { return is_stopping_; }
   ClientRegistry& get_clients() { return clients_; }
   ExpectedWrites& get_expected_writes() { return expected_writes_; }
+  // Runs a task that may outlive its session.
+  void spawn_task(Task<> task) { tasks_.spawn(std::move(task)); }
   ClientFlags& get_client_flags() { return client_flags_; }
   ClusterServices& get_services() { return services_; }
   const GatewaySettings& get_settings() const { return settings_; }

@@ -31,6 +31,7 @@ Result<wire::VolumeRoot> select_root(const Buffer& root_bytes, std::vector<Recor
   // A lost root has no payload, which decodes as an empty index. Its record covers all addresses.
   ASSIGN_OR_RETURN(wire::VolumeRoot root, decode_root((is_in_journal ? last_root->payload : root_bytes).span()));
   if (!is_in_journal) root.clear_first_sequence();
+  root.clear_writer_history();
   if (is_in_journal && !root.undecided().empty()) RETURN_IF_ERROR(copy_ancestors(root_bytes, root));
   if (is_in_journal && !last_root->is_lost) {
     std::erase_if(records, [&](const Record& record) {

@@ -6,6 +6,7 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
 import nbd
 import pytest
@@ -81,6 +82,25 @@ def test_write_that_a_proxy_delivers_late_does_not_replace_a_later_write(cluster
         proxy.socket.recv(16, socket.MSG_WAITALL)
     time.sleep(1)
     assert_content(cluster.get_uri("volume"), [data])
+
+
+@pytest.mark.parametrize("older_gateway", ["gateway0", "gateway1"], ids=["owner", "forwarder"])
+def test_late_write_of_a_guest_does_not_replace_a_write_after_its_reconnect(start_cluster, older_gateway):
+    def get_guest_uri(gateway):
+        return urlsplit(cluster.get_uri("volume", gateway))._replace(path=f"/{guest_export_name}").geturl()
+
+    cluster, data = start_cluster(gateway_count=2), make_data("acknowledged")
+    uri = cluster.create_volume("volume", 16 * MIB, "gateway0")
+    guest_export_name = cluster.query_object("volume", "show", "volume")["guest_export_name"]
+    assert connect_nbd(uri).can_multi_conn()
+    with contextlib.closing(RawNbdClient(get_guest_uri(older_gateway))) as proxy:
+        reconnected = connect_nbd(get_guest_uri("gateway0"))
+        assert not reconnected.can_multi_conn()
+        reconnected.pwrite(data, 0)
+        proxy.send_write(0, make_data("abandoned"))
+        with pytest.raises(ConnectionError):
+            proxy.receive_reply()
+    assert_content(uri, [data])
 
 
 @pytest.mark.parametrize("transport, has_structured_replies", [("tcp", False), ("tcp", True), ("tls", True)])

@@ -6,7 +6,7 @@ import time
 
 from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
 from cluster_control import get_volume, send_signal
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from raw_nbd import READ, RawNbdClient
 from reload_steps import install_binary, restart_from_installed_binary
 from support import connect_nbd
@@ -21,7 +21,6 @@ exec {cluster.binary} "$@"
 """.encode())
 
 
-@mark_known_defect("a reload waits only for the writes whose tokens are younger than 2 s", depends_on_timing=True)
 def test_write_that_has_waited_for_its_probe_survives_the_reload(start_cluster, tmp_path):
     def has_write_waited():
         local_handle.pread(BLOCK_BYTES, 0)  # A local request defers the handoff to gateway1.

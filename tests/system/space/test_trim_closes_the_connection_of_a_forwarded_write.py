@@ -6,16 +6,14 @@ import nbd
 import pytest
 
 from bench.local_cluster import BLOCK_BYTES, GIB, MIB
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data, try_request
 
-# The owner lets a trim cancel a forwarded write of 30 s.
 TRIM_SECONDS = 33
 
 
 @pytest.mark.long
-@mark_known_defect("other forwarded requests postpone the write's deadline until a trim cancels it")
 def test_connection_stays_open(start_cluster):
     cluster = start_cluster(disk_size_bytes=64 * MIB, gateway_count=2, settings=("gateway.write_timeout=5s",))
     local = connect_nbd(cluster.create_volume("vm", GIB, "gateway0"))

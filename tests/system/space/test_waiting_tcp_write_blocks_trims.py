@@ -6,15 +6,12 @@ import nbd
 import pytest
 
 from bench.local_cluster import BLOCK_BYTES, GIB, MIB
-from known_defect import assert_promise, mark_known_defect
+from known_defect import assert_promise
 from support import connect_nbd
 from volume_io import make_data, poll_for_reply, try_request
 
 
-@pytest.mark.parametrize("case", [
-    "overlap", "overlap_without_probe", "probe",
-    pytest.param("third_probe", marks=mark_known_defect("probes have sent all 4 bytes of the magic number")),
-    "control"])
+@pytest.mark.parametrize("case", ["overlap", "overlap_without_probe", "probe", "third_probe", "control"])
 def test_trim_is_answered_while_a_write_waits(start_cluster, case):
     cluster = start_cluster(disk_size_bytes=64 * MIB, settings=("gateway.write_timeout=2s",))
     uri, data, refusal_count = cluster.create_volume("vm", GIB), make_data("filler", 4 * MIB), 0
