@@ -43,7 +43,7 @@ include(cmake/targets.cmake)
 enable_testing()
 
 # A directory may depend only on those before it.
-foreach(directory base runtime scheduling rpc erasure placement protocol chunk journal volume node gateway controller cli)
+foreach(directory base runtime scheduling erasure rpc placement protocol chunk journal volume node gateway controller cli)
   add_subdirectory(src/${directory})
 endforeach()
 add_subdirectory(bench/catalog)

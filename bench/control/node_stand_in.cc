@@ -140,7 +140,9 @@ void NodeStandIn::add_handlers(RpcServer& server) {
     wire::ProbeNodeResponse response;
     response.set_start_id(heartbeat_.start_id());
     for (const auto& disk : heartbeat_.disks()) {
-      if (disk.failure().empty()) response.add_healthy_disks(disk.id());
+      if (!disk.failure().empty()) continue;
+      response.add_healthy_disks(disk.id());
+      response.add_healthy_disk_uuids(disk.uuid());
     }
     return response;
   });

@@ -155,8 +155,12 @@ Task<bool> probe_peer(std::shared_ptr<Mailbox> mailbox, std::shared_ptr<HttpPeer
 
 class ApiServer::State : public std::enable_shared_from_this<State> {
  public:
-  State(LinuxRuntime& runtime, const ClusterKey& key, const std::vector<std::string>& controller_addresses)
-      : runtime_(runtime), rpc_(runtime, key), controller_(rpc_, controller_addresses), scope_(runtime) {}
+  State(LinuxRuntime& runtime, const ClusterKey& key, const std::vector<std::string>& controller_addresses,
+        std::shared_ptr<ClusterIdentity> identity)
+      : runtime_(runtime),
+        rpc_(runtime, key, {.identity = std::move(identity)}),
+        controller_(rpc_, controller_addresses),
+        scope_(runtime) {}
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
@@ -337,8 +341,9 @@ class ApiServer::State : public std::enable_shared_from_this<State> {
   HttpListener listener_;  // Last, because its threads use the other members.
 };
 
-ApiServer::ApiServer(LinuxRuntime& runtime, const ClusterKey& key, const std::vector<std::string>& controller_addresses)
-    : state_(std::make_shared<State>(runtime, key, controller_addresses)) {}
+ApiServer::ApiServer(LinuxRuntime& runtime, const ClusterKey& key, const std::vector<std::string>& controller_addresses,
+                     std::shared_ptr<ClusterIdentity> identity)
+    : state_(std::make_shared<State>(runtime, key, controller_addresses, std::move(identity))) {}
 
 ApiServer::~ApiServer() = default;
 

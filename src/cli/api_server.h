@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "rpc/cluster_identity.h"
 #include "rpc/message.h"
 #include "runtime/linux/linux_runtime.h"
 
@@ -18,7 +19,8 @@ inline constexpr std::string_view kPingPath = "/v1/ping";
 // Lives on the loop's thread, and serves HTTP on threads of its own.
 class ApiServer {
  public:
-  ApiServer(LinuxRuntime& runtime, const ClusterKey& key, const std::vector<std::string>& controller_addresses);
+  ApiServer(LinuxRuntime& runtime, const ClusterKey& key, const std::vector<std::string>& controller_addresses,
+            std::shared_ptr<ClusterIdentity> identity = nullptr);
   ~ApiServer();
 
   // Called at most once. With credentials, it serves only HTTPS.

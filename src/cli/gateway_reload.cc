@@ -188,7 +188,7 @@ Task<Result<>> check_reload(LinuxRuntime& runtime, const GatewaySettings& settin
     CO_RETURN_IF_ERROR(
         check_version_fits("this program", runtime.get_version_gate().get_supported_versions(), active_version));
   }
-  RpcClient rpc(runtime, settings.cluster_key);
+  RpcClient rpc(runtime, settings.cluster_key, {.identity = settings.cluster_identity});
   ControllerClient controller(rpc, settings.controller_addresses);
   wire::LocateVolumeRequest request;
   request.set_volume(UINT32_MAX);
@@ -219,6 +219,7 @@ Task<> reload_gateway(LinuxRuntime& runtime, GatewayThreads& threads, std::strin
 
   wire::ReloadState state;
   state.set_executable_path(executable_path);
+  state.set_cluster_id(threads.get_settings(0).cluster_identity->get_id());
   for (size_t index = 0; index < threads.get_count(); ++index) state.add_threads();
   (void)co_await threads.run_on_all([&](size_t index, LinuxRuntime& own_runtime, Gateway& gateway) -> Task<Result<>> {
     wire::KeptThread& thread = *state.mutable_threads(static_cast<int>(index));

@@ -27,6 +27,7 @@
 #include "protocol/host_attachment.h"
 #include "protocol/label.h"
 #include "protocol/volume_credential.h"
+#include "rpc/cluster_identity.h"
 #include "runtime/emulation/emulated_runtime.h"
 #include "runtime/linux/address.h"
 #include "runtime/linux/etcd_store.h"
@@ -411,6 +412,7 @@ Result<> run_gateway(const Config& config, const RoleOptions& options) {
   }
   settings.nbd.admission.release_free_pages = release_free_pages;
   settings.has_client_processes = true;
+  settings.cluster_identity = std::make_shared<ClusterIdentity>();
   if (!options.state_directory.empty()) RETURN_IF_ERROR(open_gateway_state(options.state_directory, settings));
   RETURN_IF_ERROR(configure_nbd(settings, config, options));
   if (!options.nvme_listen_address.empty()) RETURN_IF_ERROR(check_cluster_key(config, "--nvme-listen"));
@@ -426,6 +428,7 @@ Result<> run_gateway(const Config& config, const RoleOptions& options) {
     return runtime->run_until_complete(check_reload(*runtime, settings, *options.checked_cluster_version));
   }
   ASSIGN_OR_RETURN(wire::ReloadState kept, load_reload_state(options.reload_state_descriptor));
+  settings.cluster_identity->adopt_id(kept.cluster_id());
   delay_page_release();
   is_block_cache_enabled = true;
   reserve_huge_page_heap(config.gateway_thread_count * kGatewayThreadHeapBytes);
@@ -450,7 +453,8 @@ Result<> run_controller(const Config& config, const RoleOptions& options) {
   delay_page_release();
   EtcdStore metadata(*runtime, {.endpoints = prefer_host(config.etcd_endpoints, settings.advertised_address),
                                 .tls_credentials = etcd_credentials});
-  ApiServer api(*runtime, config.cluster_key, config.controller_addresses);
+  settings.cluster_identity = std::make_shared<ClusterIdentity>();
+  ApiServer api(*runtime, config.cluster_key, config.controller_addresses, settings.cluster_identity);
   const auto reload_certificates = [&]() -> Result<> {
     ASSIGN_OR_RETURN(const auto client_credentials, load_etcd_client_credentials(config));
     metadata.set_credentials(client_credentials);

@@ -34,7 +34,7 @@ Result<std::vector<VolumeId>> list_volume_ids(const Config& config, const std::s
 Result<VerifyReport> verify_shard(const Config& config, std::vector<VolumeId> volumes, VerifierSettings settings) {
   ASSIGN_OR_RETURN(const auto runtime, LinuxRuntime::create("verify"));
   runtime->get_logger().set_level(spdlog::level::err);
-  RpcClient rpc(*runtime, config.cluster_key);
+  RpcClient rpc(*runtime, config.cluster_key, add_missing_identity({}));
   ControllerClient controller(rpc, config.controller_addresses);
   return runtime->run_until_complete(
       verify_volumes(*runtime, rpc, controller, std::move(volumes), std::move(settings)));

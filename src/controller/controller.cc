@@ -41,9 +41,12 @@ class Controller::State {
       : runtime_(runtime),
         metadata_(metadata),
         settings_(std::move(settings)),
-        election_(runtime, metadata, settings_.name),
-        rpc_(runtime, settings_.cluster_key),
-        server_(runtime, settings_.cluster_key) {
+        rpc_settings_(add_missing_identity({.identity = settings_.cluster_identity})),
+        election_(runtime, metadata, settings_.name, rpc_settings_.identity.get()),
+        rpc_(runtime, settings_.cluster_key, rpc_settings_),
+        server_(runtime, settings_.cluster_key, rpc_settings_) {
+    settings_.cluster_identity = rpc_settings_.identity;
+    settings_.cluster_identity->set_id("");  // A controller takes it only from etcd.
     server_.add_handler(kProbeController, [this](Message<wire::Empty>) { return answer_probe(); });
     add_handlers(kNodeHeartbeat, kGetSweepRecords, kPublishSweepRecords, kGetClusterView, kReportDamage, kOpenJournal,
                  kUpdateLanes, kGatewayHeartbeat, kListJournalVolumes, kLocateVolume, kMoveVolumes, kDecideJournal,
@@ -192,6 +195,7 @@ class Controller::State {
   Runtime& runtime_;
   MetadataStore& metadata_;
   ControllerSettings settings_;
+  RpcSettings rpc_settings_;
   Election election_;
   RpcClient rpc_;
   RequestGate gate_{runtime_};

@@ -197,6 +197,7 @@ Task<Result<>> LeaderTerm::load(Task<Result<DecodedState>> read_state) {
   CO_RETURN_IF_ERROR(co_await state_.store.open(std::move(decoded.stored)));
   if (!state_.store.is_state_intact()) co_return {};
   CO_RETURN_IF_ERROR(co_await state_.registry.load());
+  state_.settings.cluster_identity->set_id(state_.registry.get_cluster_id());
   CO_RETURN_IF_ERROR(co_await state_.gateway_keys.load());
   CO_RETURN_IF_ERROR(co_await state_.data_keys.load());
   CO_RETURN_IF_ERROR(co_await state_.catalog.load(state_.registry.get_cluster_id(), std::move(decoded.volumes)));

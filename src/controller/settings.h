@@ -12,6 +12,7 @@
 
 namespace strew {
 
+class ClusterIdentity;
 class DataKeyStore;
 
 struct ControllerSettings {
@@ -19,7 +20,8 @@ struct ControllerSettings {
   std::string listen_address;
   std::string advertised_address;
   ClusterKey cluster_key;
-  std::shared_ptr<DataKeyStore> data_key_store;  // Null for one in memory.
+  std::shared_ptr<DataKeyStore> data_key_store;       // Null for one in memory.
+  std::shared_ptr<ClusterIdentity> cluster_identity;  // Shared with the API server. Null for its own.
   std::vector<std::string> controller_addresses;
 
   // The first map is built once this many machines have registered, and none has for registration_quiet_period.

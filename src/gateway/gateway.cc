@@ -36,8 +36,9 @@ struct Gateway::Components {
 
   Runtime& runtime;
   GatewaySettings settings;
-  RpcSettings rpc_settings{.link = std::make_shared<LinkScheduler>(runtime),
-                           .request_memory_bytes = settings.nbd.admission.memory_bytes};
+  RpcSettings rpc_settings = add_missing_identity({.link = std::make_shared<LinkScheduler>(runtime),
+                                                   .identity = settings.cluster_identity,
+                                                   .request_memory_bytes = settings.nbd.admission.memory_bytes});
   RpcClient rpc{runtime, settings.cluster_key, rpc_settings};
   ControllerClient controller{rpc, settings.controller_addresses};
   ClusterView view{runtime, rpc, controller, settings.data_key_store, settings.shared_map};

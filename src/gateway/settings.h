@@ -13,6 +13,7 @@
 
 namespace strew {
 
+class ClusterIdentity;
 class SharedMap;
 
 class DataKeyStore;
@@ -27,8 +28,9 @@ struct GatewaySettings {
   std::string nbd_listen_address;  // Empty for no NBD listener.
   std::string nbd_advertised_address;
   ClusterKey cluster_key;
-  std::shared_ptr<DataKeyStore> data_key_store;  // Null for one in memory.
-  std::shared_ptr<SharedMap> shared_map;         // Of all threads. Null for its own.
+  std::shared_ptr<DataKeyStore> data_key_store;       // Null for one in memory.
+  std::shared_ptr<SharedMap> shared_map;              // Of all threads. Null for its own.
+  std::shared_ptr<ClusterIdentity> cluster_identity;  // Likewise.
   std::vector<std::string> controller_addresses;
   // How long a write is retried before it fails with a retryable error.
   Duration write_timeout = 20s;

@@ -88,6 +88,7 @@ void DiskSet::retire_if_unassigned(const std::string& path, const wire::NodeHear
 
 void DiskSet::apply_membership(const wire::NodeHeartbeatResponse& reply) {
   cluster_id_ = reply.cluster_id();
+  settings_.rpc.identity->set_id(cluster_id_);
   for (const std::string& uuid : reply.removed_uuids()) {
     removed_uuids_.insert(uuid);
     const auto removed = std::ranges::find_if(disks_, [&](const auto& disk) {
@@ -155,8 +156,20 @@ void DiskSet::start() {
   for (size_t index = 0; index < disks_.size(); ++index) disks_[index]->start(index);
 }
 
+std::set<std::string_view> DiskSet::list_cluster_ids() const {
+  std::set<std::string_view> ids;
+  for (const auto& disk : disks_) {
+    const Superblock* superblock = disk->find_superblock();
+    if (superblock != nullptr && superblock->cluster_id_size != 0) ids.insert(superblock->get_cluster_id());
+  }
+  return ids;
+}
+
 void DiskSet::handle_change(Disk& disk) {
   changed_.set();
+  if (const auto ids = list_cluster_ids(); !ids.empty() && cluster_id_.empty()) {
+    settings_.rpc.identity->set_id(ids.size() == 1 ? std::string(*ids.begin()) : "");
+  }
   if (disk.has_device_error() && disk.find_superblock() != nullptr && disk.get_reopen_count() < kMaxReopenCount) {
     reopenings_.spawn(reopen_disk(disk, std::string(to_string_view(disk.find_superblock()->uuid))));
   }

@@ -33,6 +33,9 @@ class DiskSet {
   // leader's state may be outdated, so a device with any other content stays closed.
   Task<> open_holder_device(std::string path, std::string uuid);
 
+  // The clusters that the superblocks name. Until a leader's reply, the node names theirs if they agree on one.
+  std::set<std::string_view> list_cluster_ids() const;
+
   // Its iterators are invalid after any suspension and after apply_membership. No Disk is ever destroyed.
   const std::vector<std::unique_ptr<Disk>>& get_disks() const { return disks_; }
   const DiskEraser& get_eraser() const { return eraser_; }

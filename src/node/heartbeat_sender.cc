@@ -76,11 +76,7 @@ Task<Result<>> HeartbeatSender::send_heartbeat() {
 // Until a controller has answered, each refusal makes the node try the next of the clusters that its disks name.
 std::string HeartbeatSender::choose_cluster_id() const {
   if (!cluster_id_.empty()) return cluster_id_;
-  absl::btree_set<std::string_view> candidates;
-  for (const auto& disk : disks_.get_disks()) {
-    const Superblock* superblock = disk->find_superblock();
-    if (superblock != nullptr && superblock->cluster_id_size != 0) candidates.insert(superblock->get_cluster_id());
-  }
+  const std::set<std::string_view> candidates = disks_.list_cluster_ids();
   return candidates.empty() ? "" : std::string(*std::next(candidates.begin(), refusal_count_ % candidates.size()));
 }
 

@@ -58,6 +58,7 @@ Task<Result<Message<wire::ProbeNodeResponse>>> Node::State::probe_node(Message<w
     // older copy, which only the check that follows a registration finds.
     if (!disk->check_registered() || disk->get_scheduler().is_hung()) continue;
     response.body.add_healthy_disks(std::to_underlying(disk->find_superblock()->disk_id));
+    response.body.add_healthy_disk_uuids(std::string(to_string_view(disk->find_superblock()->uuid)));
   }
   co_return response;
 }
@@ -69,8 +70,8 @@ Task<Result<Message<wire::ForwardResponse>>> Node::State::relay_to_gateway(
 }
 
 Node::Node(Runtime& runtime, NodeSettings settings) {
-  // The node's client and server share one network link.
-  settings.rpc = add_missing_link(runtime, std::move(settings.rpc));
+  // The node's client and server share one network link and one cluster ID.
+  settings.rpc = add_missing_identity(add_missing_link(runtime, std::move(settings.rpc)));
   state_ = std::make_unique<State>(runtime, std::move(settings));
 }
 

@@ -1,4 +1,5 @@
 // Calls to whichever controller leads. Only the leader answers; the others return kNotLeader.
+// A controller of another cluster counts as unreachable.
 // Replies show committed state only. Every request may be repeated after an unknown outcome, and may arrive late.
 //
 // The load on the leader does not grow with the number of gateways: the more journals the cluster view reports, the
@@ -48,7 +49,7 @@ class ControllerClient {
         causes += fmt::format("; {}: it has not answered since a timeout", peer.address);
         continue;
       }
-      auto reply = co_await rpc_.call(method, peer.address, request, {.timeout = timeout});
+      auto reply = co_await rpc_.call(method, peer.address, request, {.timeout = timeout, .is_leader_call = true});
       if (reply && !accept_epoch(reply->body)) {
         reply = make_error(ErrorCode::kNotLeader, "its state is from before the recovery of epoch {}", epoch_);
       }

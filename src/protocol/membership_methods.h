@@ -6,7 +6,9 @@
 
 namespace strew {
 
-inline constexpr Method<wire::NodeHeartbeatRequest, wire::NodeHeartbeatResponse> kNodeHeartbeat{200};
+// The request names the cluster. A leader on an empty etcd finds the nodes that it can recover from by it.
+inline constexpr Method<wire::NodeHeartbeatRequest, wire::NodeHeartbeatResponse> kNodeHeartbeat{
+    .number = 200, .is_cross_cluster = true};
 inline constexpr Method<wire::GetSweepRecordsRequest, wire::GetSweepRecordsResponse> kGetSweepRecords{201};
 
 }  // namespace strew

@@ -1,1 +1,1 @@
-strew_add_library(rpc strew_scheduling strew_tls protobuf::libprotobuf)
+strew_add_library(rpc strew_erasure strew_scheduling strew_tls protobuf::libprotobuf)

@@ -38,22 +38,33 @@ struct PendingCall : ListHook {
   google::protobuf::MessageLite& response;
   FlowId flow = 0;
   std::unique_ptr<FairOrder::Ticket> response_ticket;
+  bool is_leader_call = false;
+  bool is_cross_cluster = false;
   bool was_connection_reset = false;
   std::optional<Result<BufferChain>> result;
   Condition advanced;
 };
 
 struct Connection {
-  Connection(Executor& loop, LinkScheduler& link) : executor(loop), stream(loop, link) {}
+  Connection(Runtime& owner, Executor& loop, const RpcSettings& settings, std::string_view peer_address)
+      : runtime(owner),
+        executor(loop),
+        identity(settings.identity.get()),
+        address(peer_address),
+        stream(loop, *settings.link, identity) {}
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
   ~Connection() { fail_calls({ErrorCode::kUnavailable, "the RPC client has stopped"}); }
 
   Result<> handle_frame(Frame& frame);
+  void deliver_answer(PendingCall& call, Result<BufferChain> answer);
   void cancel_call(uint32_t call_id);
   void fail_calls(const Error& error);
 
+  Runtime& runtime;
   Executor& executor;
+  ClusterIdentity* identity;
+  std::string_view address;
   FrameStream stream;
   std::optional<Error> failure;  // Set during the backoff that follows a failure to connect.
   TimePoint handshake_end_time = kNoDeadline;
@@ -108,12 +119,27 @@ Result<> Connection::handle_frame(Frame& frame) {
   if (call == nullptr) {
     if (frame.is_offer()) stream.append_notice(FrameType::kCancel, header.call_id);
   } else if (header.type == FrameType::kError) {
-    call->finish(std::unexpected(Error{static_cast<ErrorCode>(header.code), std::string(to_string_view(frame.body))}));
+    deliver_answer(
+        *call, std::unexpected(Error{static_cast<ErrorCode>(header.code), std::string(to_string_view(frame.body))}));
   } else {
     if (!header.is_paced()) RETURN_IF_ERROR(parse_body(frame.body, call->response));
-    call->finish(std::move(frame.payload));
+    deliver_answer(*call, std::move(frame.payload));
   }
   return {};
+}
+
+// The server has checked the IDs too, but either one may have changed since the request was sent.
+void Connection::deliver_answer(PendingCall& call, Result<BufferChain> answer) {
+  ConnectionClusters& clusters = stream.get_clusters();
+  if (answer && call.is_leader_call && identity != nullptr) identity->adopt_id(clusters.get_peer_id());
+  Result<> checked = clusters.check_same_cluster(/*is_caller=*/true);
+  if (checked || (answer && call.is_cross_cluster)) return call.finish(std::move(answer));
+  runtime.count_event("rpc.foreign_server_refused");
+  if (clusters.claim_refusal_log()) {
+    runtime.get_logger().warn("rpc_foreign_server_refused address={:?} error={:?}", address, checked.error().message);
+  }
+  if (call.is_cross_cluster) checked.error().message += ": " + answer.error().message;
+  call.finish(std::unexpected(std::move(checked.error())));
 }
 
 // A payload whose transfer has started is completed, because its pieces or grants may be in flight.
@@ -210,12 +236,13 @@ struct RpcClient::State {
     TaskScope monitor(co_await get_executor());
     monitor.spawn(close_when_unresponsive_or_idle(connection));
     co_return co_await connection.stream.run(
-        std::move(socket), [&](Frame& frame) { return connection.handle_frame(frame); }, SIZE_MAX);
+        std::move(socket), [&](Frame& frame) { return connection.handle_frame(frame); }, SIZE_MAX,
+        choose_frame_format(*connection.key));
   }
 
   // Unregisters the connection only after a suspension, so the caller that spawned this task finds it.
   Task<> run_connection(std::string address, Channel channel) {
-    Connection connection(co_await get_executor(), *settings.link);
+    Connection connection(runtime, co_await get_executor(), settings, address);
     auto& pool = get_pool(channel);
     pool[address] = &connection;
     const ScopeExit unregister([&] {
@@ -238,6 +265,7 @@ struct RpcClient::State {
     connection.key = socket->key;
     const Error cause = co_await exchange_frames(connection, std::move(socket->socket));
     if (cause.code == ErrorCode::kInvalidArgument) {
+      runtime.count_event("rpc.response_malformed");
       runtime.get_logger().warn("rpc_response_malformed address={:?} error={:?}", address, cause.message);
     }
     for (PendingCall& call : connection.calls_by_age) call.was_connection_reset = cause.code != ErrorCode::kTimeout;
@@ -265,7 +293,8 @@ struct RpcClient::State {
 
   Result<Connection*> open_connection(const std::string& address, Channel channel) {
     Connection* connection = find_connection(address, channel);
-    if (connection == nullptr || connection->stream.is_closed() || has_outdated_key(*connection)) {
+    if (connection == nullptr || connection->stream.is_closed() || has_outdated_key(*connection) ||
+        (connection->key && is_peer_outdated(runtime, *connection->key))) {
       get_scope().spawn(run_connection(address, channel));
       connection = find_connection(address, channel);
     }
@@ -371,6 +400,8 @@ Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const 
         header, request, std::move(payload), {.flow = options.flow, .is_ciphertext = options.is_payload_ciphertext}));
     PendingCall call(*connection, header, response);
     call.flow = options.flow;
+    call.is_leader_call = options.is_leader_call;
+    call.is_cross_cluster = options.is_cross_cluster;
     if (header.is_bulk && options.response_bytes > 0) {
       call.response_ticket = connection->stream.get_pacer().create_ingress_ticket(options.flow, options.response_bytes);
     }

@@ -31,6 +31,9 @@ struct CallOptions {
   // If not null, it is set whenever the timeout restarts. Not for Channel::kBackground, whose calls change threads.
   std::atomic<TimePoint>* progress_time = nullptr;
   bool is_payload_ciphertext = false;  // As in Message.
+  // The peer succeeds only if it is the leader. A process without a cluster ID then adopts the peer's.
+  bool is_leader_call = false;
+  bool is_cross_cluster = false;  // RpcClient::call copies it from the method.
 };
 
 // Any thread of the runtime may call, and each has its own connections.
@@ -40,12 +43,14 @@ class RpcClient {
   ~RpcClient();
 
   // Sends the request at most once, unless it is idempotent. Returns the handler's error, kTimeout, kUnavailable if the
-  // connection failed, or kBusy if this end or the peer has no memory for it. address and request are not used after
-  // the first suspension, except that an idempotent request must outlive the call.
+  // connection failed or the peer belongs to another cluster, or kBusy if this end or the peer has no memory for it or
+  // it has arrived damaged. address and request are not used after the first suspension, except that an idempotent
+  // request must outlive the call.
   template <typename Request, typename Response>
   Task<Result<Message<Response>>> call(Method<Request, Response> method, const std::string& address,
                                        const Request& request, CallOptions options = {}) {
     Message<Response> response;
+    options.is_cross_cluster = method.is_cross_cluster;
     CO_ASSIGN_OR_RETURN(response.payload,
                         co_await route_call(method.number, address, request, response.body, std::move(options)));
     co_return response;

@@ -2,6 +2,9 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "erasure/checksum.h"
+#include "rpc/cluster_identity.h"
+
 namespace strew {
 namespace {
 
@@ -11,8 +14,14 @@ bool has_valid_fields(const FrameHeader& header) {
   if (header.type == FrameType::kRequest || header.type == FrameType::kResponse) return true;
   if (header.may_be_paced()) return false;
   if (header.type == FrameType::kError) return header.code > 0 && header.code <= UINT8_MAX && header.payload_bytes == 0;
+  if (header.type == FrameType::kClusterId) return header.body_bytes <= kMaxClusterIdBytes && header.payload_bytes == 0;
+  if (header.type == FrameType::kChecksum) return header.body_bytes == sizeof(uint32_t) && header.payload_bytes == 0;
   const bool has_size = header.type == FrameType::kGrant || header.type == FrameType::kPiece;
   return header.body_bytes == 0 && (header.payload_bytes > 0) == has_size;
+}
+
+FrameHeader make_checksum_header(Bytes encoded_header) {
+  return {.type = FrameType::kChecksum, .call_id = compute_checksum(encoded_header), .body_bytes = sizeof(uint32_t)};
 }
 
 }  // namespace
@@ -38,7 +47,7 @@ Result<FrameHeader> decode_frame_header(Bytes input) {
     return make_error(ErrorCode::kInvalidArgument, "a frame header of {} bytes is truncated", input.size());
   }
   const uint8_t priority = input[1] & ~kBulkFlag;
-  if (input[0] < std::to_underlying(FrameType::kRequest) || input[0] > std::to_underlying(FrameType::kProgress) ||
+  if (input[0] < std::to_underlying(FrameType::kRequest) || input[0] > std::to_underlying(FrameType::kChecksum) ||
       priority >= kPriorityCount) {
     return make_error(ErrorCode::kInvalidArgument, "a frame has unknown type {} or priority {}", input[0], input[1]);
   }
@@ -56,6 +65,21 @@ Result<FrameHeader> decode_frame_header(Bytes input) {
                       input[0], input[1], header.code, header.body_bytes, header.payload_bytes);
   }
   return header;
+}
+
+void encode_checksum_frame(Bytes encoded_header, Bytes body, std::span<const Buffer> payload,
+                           MutableBytes destination) {
+  uint32_t checksum = compute_checksum(body);
+  for (const Buffer& part : payload) checksum = compute_checksum(part.span(), checksum);
+  encode_frame_header(make_checksum_header(encoded_header), destination);
+  boost::endian::store_little_u32(&destination[kFrameHeaderBytes], checksum);
+}
+
+Result<uint32_t> verify_frame_header(Bytes input) {
+  if (decode_frame_header(input) == make_checksum_header(input.subspan(kChecksumFrameBytes, kFrameHeaderBytes))) {
+    return boost::endian::load_little_u32(&input[kFrameHeaderBytes]);
+  }
+  return make_error(ErrorCode::kInvalidArgument, "a frame header fails its checksum: it was damaged in transit");
 }
 
 }  // namespace strew

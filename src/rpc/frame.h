@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 
 #include "base/buffer.h"
 #include "base/result.h"
@@ -11,6 +12,7 @@
 namespace strew {
 
 inline constexpr size_t kFrameHeaderBytes = 16;
+inline constexpr size_t kChecksumFrameBytes = kFrameHeaderBytes + sizeof(uint32_t);
 inline constexpr size_t kMaxFrameBodyBytes = 128 * kMiB;
 inline constexpr size_t kMaxFramePayloadBytes = 64 * kMiB;
 inline constexpr size_t kMaxUnpacedPayloadBytes = 32 * kKiB;
@@ -27,6 +29,14 @@ enum class FrameType : uint8_t {
   kAcknowledgement = 7,
   kCancel = 8,
   kProgress = 9,
+  kClusterId = 10,
+  kChecksum = 11,
+};
+
+// What the handshake has chosen for a connection.
+struct FrameFormat {
+  bool has_cluster_ids = false;
+  bool has_checksums = false;  // A checksum frame precedes every other frame.
 };
 
 struct FrameHeader {
@@ -56,5 +66,12 @@ void encode_frame_header(const FrameHeader& header, MutableBytes destination);
 
 // Decodes the header at the start of any input.
 Result<FrameHeader> decode_frame_header(Bytes input);
+
+// Writes the checksum frame that precedes the frame with these bytes. Requires kChecksumFrameBytes of destination.
+void encode_checksum_frame(Bytes encoded_header, Bytes body, std::span<const Buffer> payload, MutableBytes destination);
+
+// input starts with a checksum frame and the next header. Returns the checksum of that frame's body and payload, or
+// kInvalidArgument if the header is damaged.
+Result<uint32_t> verify_frame_header(Bytes input);
 
 }  // namespace strew

@@ -1,8 +1,7 @@
 #include "rpc/frame_stream.h"
 
-#include <algorithm>
-
 #include "base/scope_exit.h"
+#include "erasure/checksum.h"
 #include "runtime/task_scope.h"
 
 namespace strew {
@@ -14,8 +13,10 @@ constexpr size_t kMaxErrorMessageBytes = 16 * kKiB;
 
 }  // namespace
 
-Task<Error> FrameStream::run(std::unique_ptr<Socket> socket, FrameHandler handle_frame, size_t max_unsent_bytes) {
+Task<Error> FrameStream::run(std::unique_ptr<Socket> socket, FrameHandler handle_frame, size_t max_unsent_bytes,
+                             FrameFormat format) {
   socket_ = socket.get();
+  frames_.set_format(format);
   // Also on cancellation, because the stream may be destroyed later, on another thread.
   const ScopeExit stop_transfers([this] {
     close({ErrorCode::kClosed, "the connection has stopped"});
@@ -23,7 +24,7 @@ Task<Error> FrameStream::run(std::unique_ptr<Socket> socket, FrameHandler handle
   });
   TaskScope scope(co_await get_executor());
   scope.spawn(close_on_failure(writer_.run()));
-  scope.spawn(close_on_failure(read_frames(std::move(handle_frame), max_unsent_bytes)));
+  scope.spawn(close_on_failure(read_frames(std::move(handle_frame), max_unsent_bytes, format.has_checksums)));
   co_await closed_.wait();
   co_return close_cause_;
 }
@@ -46,11 +47,16 @@ Task<Result<size_t>> FrameStream::receive(Buffer destination) {
   co_return size;
 }
 
-Task<Result<>> FrameStream::read_frames(FrameHandler handle_frame, size_t max_unsent_bytes) {
+Task<Result<>> FrameStream::read_frames(FrameHandler handle_frame, size_t max_unsent_bytes, bool has_checksums) {
   StreamReader reader(*this);
+  const size_t header_bytes = (has_checksums ? kChecksumFrameBytes : 0) + kFrameHeaderBytes;
   while (true) {
     if (writer_.get_unsent_bytes() > max_unsent_bytes) co_await writer_.drain(max_unsent_bytes);
-    if (reader.get_buffered().size() < kFrameHeaderBytes) CO_RETURN_IF_ERROR(co_await reader.fill(kFrameHeaderBytes));
+    if (reader.get_buffered().size() < header_bytes) CO_RETURN_IF_ERROR(co_await reader.fill(header_bytes));
+    if (has_checksums) {
+      CO_ASSIGN_OR_RETURN(content_checksum_, verify_frame_header(reader.get_buffered()));
+      reader.consume(kChecksumFrameBytes);
+    }
     CO_ASSIGN_OR_RETURN(const FrameHeader header, decode_frame_header(reader.get_buffered()));
     reader.consume(kFrameHeaderBytes);
     if (header.type == FrameType::kPiece) {
@@ -69,6 +75,7 @@ Task<Result<>> FrameStream::read_frames(FrameHandler handle_frame, size_t max_un
       if (reader.get_buffered().size() < size) CO_RETURN_IF_ERROR(co_await reader.fill(size));
       const Bytes content = reader.get_buffered().first(size);
       Frame frame{.header = header, .body = content.first(header.body_bytes)};
+      frame.is_damaged = is_content_damaged(frame.body, content.last(payload_bytes));
       if (payload_bytes > 0) frame.payload.push_back(Buffer::copy_from(content.last(payload_bytes)));
       reader.consume(size);
       CO_RETURN_IF_ERROR(route_frame(frame, handle_frame));
@@ -77,10 +84,23 @@ Task<Result<>> FrameStream::read_frames(FrameHandler handle_frame, size_t max_un
   }
 }
 
+bool FrameStream::is_content_damaged(Bytes body, Bytes payload) const {
+  return content_checksum_ && compute_checksum(payload, compute_checksum(body)) != *content_checksum_;
+}
+
 Result<> FrameStream::route_frame(Frame& frame, const FrameHandler& handle_frame) {
+  if (frame.is_damaged && frame.header.type != FrameType::kRequest) {
+    return make_error(ErrorCode::kInvalidArgument, "a frame of type {} fails its checksum: it was damaged in transit",
+                      std::to_underlying(frame.header.type));
+  }
   switch (frame.header.type) {
     case FrameType::kKeepalive:
       return {};
+    case FrameType::kClusterId:
+      clusters_.set_peer_id(to_string_view(frame.body));
+      return {};
+    case FrameType::kChecksum:
+      return make_error(ErrorCode::kInvalidArgument, "a checksum frame is in the position of another frame");
     case FrameType::kGrant:
       return pacer_.handle_grant(frame.header);
     case FrameType::kAcknowledgement:
@@ -94,25 +114,26 @@ Task<Result<>> FrameStream::read_large_frame(StreamReader& reader, FrameHeader h
                                              const FrameHandler& handle_frame) {
   CO_ASSIGN_OR_RETURN(const Buffer body, co_await reader.read(header.body_bytes));
   CO_ASSIGN_OR_RETURN(Buffer payload, co_await reader.read(header.payload_bytes));
-  Frame frame{.header = header, .body = body.span()};
+  Frame frame{.header = header, .body = body.span(), .is_damaged = is_content_damaged(body.span(), payload.span())};
   if (!payload.empty()) frame.payload.push_back(std::move(payload));
-  co_return handle_frame(frame);
+  co_return route_frame(frame, handle_frame);
 }
 
 Task<Result<>> FrameStream::read_piece(StreamReader& reader, FrameHeader header, const FrameHandler& handle_frame) {
   CO_ASSIGN_OR_RETURN(const Buffer destination, pacer_.start_piece(header));
   CO_RETURN_IF_ERROR(co_await reader.read_into(destination));
-  std::optional<PayloadPacer::ReceivedMessage> message = pacer_.finish_piece(header);
+  std::optional<PayloadPacer::ReceivedMessage> message =
+      pacer_.finish_piece(header, is_content_damaged({}, destination.span()));
   if (!message) co_return {};
-  Frame frame{.header = message->header, .payload = {std::move(message->payload)}};
-  co_return handle_frame(frame);
+  Frame frame{.header = message->header, .payload = {std::move(message->payload)}, .is_damaged = message->is_damaged};
+  co_return route_frame(frame, handle_frame);
 }
 
-MutableBytes FrameStream::append_header(const FrameHeader& header) {
-  ++appended_frame_count_;
-  const MutableBytes space = writer_.append_uninitialized(kFrameHeaderBytes + header.body_bytes);
-  encode_frame_header(header, space);
-  return space.subspan(kFrameHeaderBytes);
+void FrameStream::append_unsent_cluster_id() {
+  if (const std::string* id = clusters_.take_unsent_id()) {
+    frames_.append_frame({.type = FrameType::kClusterId, .body_bytes = static_cast<uint32_t>(id->size())},
+                         to_bytes(*id));
+  }
 }
 
 Result<> FrameStream::append_message(FrameHeader header, const google::protobuf::MessageLite& body, BufferChain payload,
@@ -128,8 +149,9 @@ Result<> FrameStream::append_message(FrameHeader header, const google::protobuf:
   } else {
     link_.egress.record_client_bytes(body_bytes + payload_bytes);
   }
-  body.SerializeWithCachedSizesToArray(append_header(header).data());
-  for (Buffer& piece : payload) writer_.append(std::move(piece));
+  append_unsent_cluster_id();
+  ++appended_frame_count_;
+  frames_.append_frame(header, body, std::move(payload));
   return {};
 }
 
@@ -140,11 +162,15 @@ void FrameStream::append_error(uint32_t call_id, const Error& error) {
                            .code = std::to_underlying(error.code),
                            .call_id = call_id,
                            .body_bytes = static_cast<uint32_t>(text.size())};
-  std::ranges::copy(text, append_header(header).begin());
+  append_unsent_cluster_id();
+  ++appended_frame_count_;
+  frames_.append_frame(header, text);
 }
 
 void FrameStream::append_notice(FrameType type, uint32_t call_id) {
-  if (!is_closed()) append_header({.type = type, .call_id = call_id});
+  if (is_closed()) return;
+  ++appended_frame_count_;
+  frames_.append_frame({.type = type, .call_id = call_id});
 }
 
 Result<> parse_body(Bytes bytes, google::protobuf::MessageLite& message) {

@@ -98,6 +98,10 @@ struct Greetings {
   bool has_flag(uint8_t flag) const {
     return ((server.data()[kTlsFlagOffset] | client.data()[kTlsFlagOffset]) & flag) != 0;
   }
+  void record_agreement() {
+    key.max_version = std::min(server.data()[kMaxVersionOffset], client.data()[kMaxVersionOffset]);
+    key.has_tls = has_flag(kRequiresTls);
+  }
   Secret derive_value(std::string_view purpose) const {
     return derive_secret(shared_key,
                          fmt::format("{}{}{}", purpose, to_string_view(server.span()), to_string_view(client.span())));
@@ -159,6 +163,7 @@ Task<Result<Greetings>> exchange_proofs_as_client(Runtime& runtime, Socket* sock
   CO_ASSIGN_OR_RETURN(const Buffer proof, co_await receive_exactly(*socket, kProofBytes));
   CO_RETURN_IF_ERROR(check_proof(proof, greetings.derive_value("server")));
   CO_RETURN_IF_ERROR(check_common_version(runtime, greetings.server));
+  greetings.record_agreement();
   co_return greetings;
 }
 
@@ -190,6 +195,7 @@ Task<Result<Greetings>> exchange_proofs_as_server(Runtime& runtime, Socket* sock
       co_await socket->send({Buffer::copy_from(verified ? greetings.derive_value("server") : Secret{})}));
   CO_RETURN_IF_ERROR(verified);
   CO_RETURN_IF_ERROR(check_common_version(runtime, greetings.client));
+  greetings.record_agreement();
   co_return greetings;
 }
 
@@ -203,6 +209,16 @@ Task<Result<PeerVersions>> read_peer_versions(Runtime& runtime, std::string addr
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Socket> socket, co_await runtime.connect(std::move(address)));
   CO_ASSIGN_OR_RETURN(const Buffer greeting, co_await receive_exactly(*socket, kGreetingBytes));
   co_return parse_versions(greeting);
+}
+
+// Both kinds of frames last only as long as the connection, so they need not wait for the finalization.
+FrameFormat choose_frame_format(const ConnectionKey& key) {
+  const bool has_second_version = key.max_version >= kSecondClusterVersion;
+  return {.has_cluster_ids = has_second_version, .has_checksums = has_second_version && !key.has_tls};
+}
+
+bool is_peer_outdated(Runtime& runtime, const ConnectionKey& key) {
+  return key.max_version < runtime.get_version_gate().get_active_version();
 }
 
 Task<Result<ConnectionKey>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket,

@@ -8,6 +8,7 @@
 // - Peers connect only if they have a cluster version in common.
 #pragma once
 
+#include "rpc/frame.h"
 #include "rpc/message.h"
 #include "runtime/runtime.h"
 #include "runtime/sync.h"
@@ -42,6 +43,10 @@ struct AuthenticatedClient {
   Channel channel;
   ConnectionKey key;
 };
+
+FrameFormat choose_frame_format(const ConnectionKey& key);
+// Whether the cluster has since activated a version that the peer lacks, so that a handshake would refuse it.
+bool is_peer_outdated(Runtime& runtime, const ConnectionKey& key);
 
 // For an encrypted connection, both replace socket with a TlsSocket that owns it. They return kTimeout at a limit.
 Task<Result<ConnectionKey>> authenticate_as_client(Runtime& runtime, std::unique_ptr<Socket>& socket,

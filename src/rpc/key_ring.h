@@ -11,6 +11,7 @@
 #include <set>
 #include <vector>
 
+#include "base/cluster_version.h"
 #include "runtime/tls/credentials.h"
 
 namespace strew {
@@ -64,11 +65,13 @@ class KeyRing {
   std::atomic<uint64_t> generation_ = 0;
 };
 
-// What authenticated a connection.
+// What authenticated a connection, and what its greetings have agreed on.
 struct ConnectionKey {
   Secret own_key{};  // One of the process's KeySet.
   GatewayKeyId peer_id{};
-  uint64_t generation = 0;  // Of the ring, when it was last found valid.
+  uint64_t generation = 0;         // Of the ring, when it was last found valid.
+  ClusterVersion max_version = 0;  // The highest one that both ends support.
+  bool has_tls = false;
 };
 
 }  // namespace strew

@@ -36,6 +36,8 @@ struct Method {
   using Response = ResponseType;
 
   uint16_t number;
+  // It is also served to a process of another cluster, because its messages name what they refer to uniquely.
+  bool is_cross_cluster = false;
 };
 
 // A protobuf message and the bulk data that travels beside it without being parsed. A received payload has one piece

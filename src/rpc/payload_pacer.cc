@@ -45,12 +45,10 @@ void PayloadPacer::Schedule::start_transfer(Direction& direction, const FrameHea
   }
 }
 
-void PayloadPacer::append_header(FrameType type, uint32_t call_id, size_t size) {
+FrameHeader PayloadPacer::make_header(FrameType type, uint32_t call_id, size_t size) const {
   const auto loop_delay_us =
       static_cast<uint16_t>(std::min<int64_t>(get_loop_delay(executor_.now()) / 1us, UINT16_MAX));
-  encode_frame_header(
-      {.type = type, .code = loop_delay_us, .call_id = call_id, .payload_bytes = static_cast<uint32_t>(size)},
-      writer_.append_uninitialized(kFrameHeaderBytes));
+  return {.type = type, .code = loop_delay_us, .call_id = call_id, .payload_bytes = static_cast<uint32_t>(size)};
 }
 
 Duration PayloadPacer::estimate_thread_delay() const {
@@ -100,13 +98,9 @@ Task<> PayloadPacer::send_granted_bytes(uint32_t call_id, TrafficScheduler::Tran
     TrafficScheduler::Permit permit = co_await egress_.scheduler.acquire(scheduled, size);
     const size_t piece_size = permit.get_size();
     OutgoingTransfer& transfer = outgoing_.at(call_id);
-    append_header(FrameType::kPiece, call_id, piece_size);
-    BufferChain piece = slice_chain(transfer.payload, transfer.sent_bytes, piece_size);
-    if (transfer.is_ciphertext && piece_size >= kMinCiphertextPieceBytes) {
-      writer_.append_ciphertext(std::move(piece));
-    } else {
-      for (Buffer& part : piece) writer_.append(std::move(part));
-    }
+    writer_.append_frame(make_header(FrameType::kPiece, call_id, piece_size), {},
+                         slice_chain(transfer.payload, transfer.sent_bytes, piece_size),
+                         transfer.is_ciphertext && piece_size >= kMinCiphertextPieceBytes);
     transfer.sent_bytes += piece_size;
     size -= piece_size;
     if (transfer.schedule.ticket) transfer.schedule.ticket->record_service(transfer.size - transfer.sent_bytes);
@@ -167,7 +161,7 @@ Task<> PayloadPacer::grant_payload(IncomingTransfer& transfer) {
     TrafficScheduler::Permit permit =
         co_await ingress_.scheduler.acquire(schedule.transfer, header.payload_bytes - transfer.granted_bytes);
     if (transfer.granted_bytes == 0) transfer.message.payload = allocate_payload(header);
-    append_header(FrameType::kGrant, header.call_id, permit.get_size());
+    writer_.append_frame(make_header(FrameType::kGrant, header.call_id, permit.get_size()));
     transfer.granted_bytes += permit.get_size();
     if (schedule.ticket) schedule.ticket->record_service(header.payload_bytes - transfer.granted_bytes);
     transfer.grants.emplace_back(transfer.granted_bytes, std::move(permit));
@@ -191,17 +185,18 @@ Result<Buffer> PayloadPacer::start_piece(const FrameHeader& piece) {
   return entry->second.message.payload.slice(entry->second.received_bytes, piece.payload_bytes);
 }
 
-std::optional<PayloadPacer::ReceivedMessage> PayloadPacer::finish_piece(const FrameHeader& piece) {
-  append_header(FrameType::kAcknowledgement, piece.call_id, 0);
+std::optional<PayloadPacer::ReceivedMessage> PayloadPacer::finish_piece(const FrameHeader& piece, bool is_damaged) {
+  writer_.append_frame(make_header(FrameType::kAcknowledgement, piece.call_id, 0));
   peer_loop_delay_ = piece.code * 1us;
   IncomingTransfer& transfer = incoming_.at(piece.call_id);
+  transfer.message.is_damaged |= is_damaged;
   transfer.received_bytes += piece.payload_bytes;
   for (; !transfer.grants.empty() && transfer.grants.front().first <= transfer.received_bytes;
        transfer.grants.pop_front()) {
     transfer.grants.front().second.complete(estimate_thread_delay());
   }
   if (transfer.received_bytes < transfer.message.header.payload_bytes) return std::nullopt;
-  ReceivedMessage message{transfer.message.header, std::move(transfer.message.payload)};
+  ReceivedMessage message = std::move(transfer.message);
   stop_receiving(piece.call_id);
   return message;
 }

@@ -16,8 +16,7 @@
 #include <map>
 #include <optional>
 
-#include "rpc/frame.h"
-#include "runtime/stream.h"
+#include "rpc/frame_writer.h"
 #include "runtime/task_scope.h"
 #include "scheduling/link_scheduler.h"
 
@@ -34,9 +33,10 @@ class PayloadPacer {
   struct ReceivedMessage {
     FrameHeader header;
     Buffer payload;
+    bool is_damaged = false;  // A piece has failed its checksum.
   };
 
-  PayloadPacer(Executor& executor, LinkScheduler& link, StreamWriter& writer)
+  PayloadPacer(Executor& executor, LinkScheduler& link, FrameWriter& writer)
       : executor_(executor),
         egress_{link.egress, link.egress_order, false},
         ingress_{link.ingress, link.ingress_order, true},
@@ -67,7 +67,7 @@ class PayloadPacer {
   // Returns where the piece's bytes belong. After filling it, call finish_piece.
   Result<Buffer> start_piece(const FrameHeader& piece);
   // Returns the message if this was its last piece.
-  std::optional<ReceivedMessage> finish_piece(const FrameHeader& piece);
+  std::optional<ReceivedMessage> finish_piece(const FrameHeader& piece, bool is_damaged);
 
   // Abandons all transfers and returns their share of the link.
   void stop();
@@ -115,13 +115,13 @@ class PayloadPacer {
   Task<> grant_payload(IncomingTransfer& transfer);
   static Task<> mark_overdue_grant(const IncomingTransfer& transfer, size_t end_offset,
                                    TrafficScheduler::Permit& permit);
-  void append_header(FrameType type, uint32_t call_id, size_t size);
+  FrameHeader make_header(FrameType type, uint32_t call_id, size_t size) const;
   Duration estimate_thread_delay() const;
 
   Executor& executor_;
   Direction egress_;
   Direction ingress_;
-  StreamWriter& writer_;
+  FrameWriter& writer_;
   std::map<uint32_t, OutgoingTransfer> outgoing_;
   std::map<uint32_t, IncomingTransfer> incoming_;
   size_t expected_bytes_ = 0;

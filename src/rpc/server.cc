@@ -14,7 +14,10 @@ constexpr size_t kMaxServerTlsHandshakesPerThread = 32;
 }  // namespace
 
 RpcServer::RpcServer(Runtime& runtime, const ClusterKey& key, RpcSettings settings)
-    : runtime_(runtime), key_(key), settings_(add_missing_link(runtime, std::move(settings))), scope_(runtime) {}
+    : runtime_(runtime),
+      key_(key),
+      settings_(add_missing_link(runtime, std::move(settings))),
+      scope_(runtime) {}
 
 Result<> RpcServer::listen(const std::string& address) {
   ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, runtime_.listen(address));
@@ -56,13 +59,14 @@ size_t RpcServer::choose_thread_index(Channel channel) {
 
 Task<> RpcServer::serve_connection(AuthenticatedSocket client) {
   Executor& executor = co_await get_executor();
-  const auto connection = std::make_shared<ServerConnection>(runtime_, executor, *settings_.link, budget_);
+  const auto connection =
+      std::make_shared<ServerConnection>(runtime_, executor, *settings_.link, budget_, settings_.identity.get());
   connection->key = client.key;
   TaskScope monitor(executor);
   monitor.spawn(monitor_connection(*connection));
   log_protocol_error(co_await connection->stream.run(
       std::move(client.socket), [&](Frame& frame) { return dispatch_frame(connection, frame); },
-      settings_.max_unsent_bytes));
+      settings_.max_unsent_bytes, choose_frame_format(client.key)));
   for (ServerCall& call : connection->calls) call.cancel();
 }
 
@@ -136,6 +140,10 @@ Result<> RpcServer::dispatch_frame(const std::shared_ptr<ServerConnection>& conn
   FrameStream& stream = connection->stream;
   if (stream.is_closed()) return make_error(ErrorCode::kClosed, "the connection is closed");
   if (connection->key.generation != key_.get_generation()) RETURN_IF_ERROR(check_connection_key(*connection));
+  if (is_peer_outdated(runtime_, connection->key)) {
+    return make_error(ErrorCode::kInvalidArgument, "the peer supports no cluster version above {}",
+                      connection->key.max_version);
+  }
   ServerCall* call = connection->find_bulk_call(header.call_id);
   if (header.type == FrameType::kCancel) {
     stream.get_pacer().stop_receiving(header.call_id);
@@ -147,7 +155,15 @@ Result<> RpcServer::dispatch_frame(const std::shared_ptr<ServerConnection>& conn
     if (!header.is_paced() || frame.is_offer()) {
       return make_error(ErrorCode::kInvalidArgument, "call ID {} is already in use", header.call_id);
     }
-    call->deliver_payload(std::move(frame.payload));
+    if (frame.is_damaged) {
+      call->refuse(report_damaged_request(header));
+    } else {
+      call->deliver_payload(std::move(frame.payload));
+    }
+  } else if (frame.is_damaged) {
+    stream.append_error(header.call_id, report_damaged_request(header));
+  } else if (const Result<> admitted = check_caller_cluster(*connection, header.code); !admitted) {
+    stream.append_error(header.call_id, admitted.error());
   } else if (connection->key.peer_id != GatewayKeyId{} && !key_.ring->get_policy().may_call(header.code)) {
     runtime_.count_event("rpc.method_denied");
     stream.append_error(header.call_id, {ErrorCode::kPermissionDenied,
@@ -166,6 +182,25 @@ Result<> RpcServer::check_connection_key(ServerConnection& connection) const {
   connection.key.generation = key_.get_generation();
   if (key_.get_keys().contains(connection.key.own_key) && !key_.is_revoked(connection.key.peer_id)) return {};
   return make_error(ErrorCode::kUnauthenticated, "the connection's key is retired or revoked");
+}
+
+// kBusy tells the caller that no handler has run. A closed connection would leave the outcome of its writes unknown.
+Error RpcServer::report_damaged_request(const FrameHeader& request) {
+  runtime_.count_event("rpc.request_damaged");
+  if (is_log_allowed()) runtime_.get_logger().warn("rpc_request_damaged method={}", request.code);
+  return {ErrorCode::kBusy, "the request fails its checksum: it was damaged in transit"};
+}
+
+Result<> RpcServer::check_caller_cluster(ServerConnection& connection, uint16_t method_number) {
+  ConnectionClusters& clusters = connection.stream.get_clusters();
+  Result<> checked = clusters.check_same_cluster(/*is_caller=*/false);
+  if (checked || cross_cluster_methods_.contains(method_number)) return {};
+  runtime_.count_event("rpc.foreign_caller_refused");
+  if (clusters.claim_refusal_log()) {
+    runtime_.get_logger().warn("rpc_foreign_caller_refused method={} error={:?}", method_number,
+                               checked.error().message);
+  }
+  return checked;
 }
 
 bool RpcServer::is_log_allowed() {

@@ -10,6 +10,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <type_traits>
 
@@ -50,6 +51,7 @@ class RpcServer {
       return serve_call<Request, Response>(handler, get_demand, std::move(connection), frame);
     };
     STREW_CHECK(dispatchers_.emplace(method.number, std::move(dispatcher)).second);
+    if (method.is_cross_cluster) cross_cluster_methods_.insert(method.number);
   }
 
  private:
@@ -113,6 +115,8 @@ class RpcServer {
   Task<> monitor_connection(ServerConnection& connection);
   Result<> dispatch_frame(const std::shared_ptr<ServerConnection>& connection, Frame& frame);
   Result<> check_connection_key(ServerConnection& connection) const;
+  Error report_damaged_request(const FrameHeader& request);
+  Result<> check_caller_cluster(ServerConnection& connection, uint16_t method_number);
   bool is_log_allowed();
   void log_refusal(const FrameHeader& request, const RequestDemand& demand, const Error& error);
   void log_protocol_error(const Error& error);
@@ -122,6 +126,7 @@ class RpcServer {
   RpcSettings settings_;
   RequestBudget budget_{settings_.request_memory_bytes};
   std::map<uint16_t, Dispatcher> dispatchers_;
+  std::set<uint16_t> cross_cluster_methods_;
   std::map<uint64_t, PendingHandshake> handshakes_;  // By age.
   std::array<std::shared_ptr<Semaphore>, kMaxThreadCount> tls_slots_;
   uint64_t next_handshake_id_ = 0;

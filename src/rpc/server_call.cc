@@ -113,6 +113,11 @@ void ServerCall::cancel() {
   changed_.notify_all();
 }
 
+void ServerCall::refuse(Error error) {
+  refusal_ = std::move(error);
+  cancel();
+}
+
 void ServerCall::report_progress() {
   if (queue_ == nullptr || !request_.may_be_paced() || is_cancelled_) return;
   const uint64_t count = queue_->success_count;
@@ -128,6 +133,7 @@ void ServerCall::start_step(TaskScope& scope, Task<> task) {
 }
 
 void ServerCall::send_cancellation() {
+  if (refusal_) return send_error(*refusal_);
   connection_->runtime.count_event("rpc.call_cancelled");
   send_error({ErrorCode::kClosed, "the call was cancelled"});
 }

@@ -42,6 +42,8 @@ class ServerCall : public ListHook {
 
   void deliver_payload(BufferChain payload);
   void cancel();
+  // For a call whose paced payload is incomplete or unusable. It is answered with error, and its handler never runs.
+  void refuse(Error error);
   const bool* get_cancellation_flag() const { return &is_cancelled_; }
   // Restarts the caller's timeout if a call of the same queue has succeeded since the previous report.
   void report_progress();
@@ -65,12 +67,14 @@ class ServerCall : public ListHook {
   bool has_credit_ = false;
   bool has_succeeded_ = false;
   bool is_cancelled_ = false;
+  std::optional<Error> refusal_;
   Condition changed_;
 };
 
 struct ServerConnection {
-  ServerConnection(Runtime& owner, Executor& loop, LinkScheduler& link, RequestBudget& request_budget)
-      : runtime(owner), budget(request_budget), stream(loop, link) {}
+  ServerConnection(Runtime& owner, Executor& loop, LinkScheduler& link, RequestBudget& request_budget,
+                   const ClusterIdentity* identity)
+      : runtime(owner), budget(request_budget), stream(loop, link, identity) {}
 
   ServerCall* find_bulk_call(uint32_t call_id) const {
     const auto entry = bulk_calls.find(call_id);

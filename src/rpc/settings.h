@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/units.h"
+#include "rpc/cluster_identity.h"
 #include "scheduling/link_scheduler.h"
 
 namespace strew {
@@ -15,6 +16,8 @@ inline constexpr Duration kStandbyEchoInterval = 22'500ms;
 struct RpcSettings {
   // The clients and servers of one process share it. If it is null, the client or server creates its own.
   std::shared_ptr<LinkScheduler> link;
+  // They share it too. If it is null, the client or server names no cluster and refuses none.
+  std::shared_ptr<ClusterIdentity> identity;
 
   // Covers connecting and authenticating.
   Duration handshake_timeout = 3s;
@@ -43,6 +46,11 @@ struct RpcSettings {
 
 inline RpcSettings add_missing_link(Executor& executor, RpcSettings settings) {
   if (settings.link == nullptr) settings.link = std::make_shared<LinkScheduler>(executor);
+  return settings;
+}
+
+inline RpcSettings add_missing_identity(RpcSettings settings) {
+  if (settings.identity == nullptr) settings.identity = std::make_shared<ClusterIdentity>();
   return settings;
 }
 

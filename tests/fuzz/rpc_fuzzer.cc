@@ -13,6 +13,8 @@ namespace {
 
 constexpr uint8_t kTestsClient = 1;
 constexpr uint8_t kIsAuthenticated = 2;
+// Nearly every mutation would fail a frame's checksum, so most inputs come from a peer that negotiates none.
+constexpr uint8_t kHasChecksums = 4;
 constexpr uint32_t kPacedBytes = 40 * kKiB;
 constexpr auto kBackgroundPriority = static_cast<Priority>(1);
 constexpr ClusterKey kKey{};
@@ -27,6 +29,7 @@ InputSection make_frame(FrameHeader header, const std::string& body = "", size_t
 
 FuzzInput make_frame_input(uint8_t mode, FrameType type, uint16_t code) {
   FuzzInput input = {{mode, ""}, make_frame({.type = FrameType::kKeepalive})};
+  input.push_back(make_frame({.type = FrameType::kClusterId}, "cluster"));
   input.push_back(make_frame({.type = type, .code = code, .call_id = 1, .payload_bytes = 512}, "\x10\x01", 512));
   input.push_back(make_frame(
       {.type = type, .priority = kBackgroundPriority, .code = code, .call_id = 2, .payload_bytes = kPacedBytes}));
@@ -39,10 +42,11 @@ FuzzInput make_frame_input(uint8_t mode, FrameType type, uint16_t code) {
   return input;
 }
 
-void fuzz_server(bool is_authenticated, std::span<const InputSection> sections) {
+void fuzz_server(bool is_authenticated, ClusterVersionInterval peer_versions, std::span<const InputSection> sections) {
   Simulator simulator;
   SimulatedProcess& server_process = simulator.add_process("server");
   SimulatedProcess& peer = simulator.add_process("peer");
+  peer.get_version_gate().reset(peer_versions);
   RpcServer server(server_process, kKey, {.request_memory_bytes = 32 * kKiB});
   size_t handled_count = 0;
   TimePoint last_handler_end_time{};
@@ -74,9 +78,10 @@ void fuzz_server(bool is_authenticated, std::span<const InputSection> sections) 
   }
 }
 
-void fuzz_client(bool is_authenticated, std::span<const InputSection> sections) {
+void fuzz_client(bool is_authenticated, ClusterVersionInterval peer_versions, std::span<const InputSection> sections) {
   Simulator simulator;
   SimulatedProcess& peer = simulator.add_process("server");
+  peer.get_version_gate().reset(peer_versions);
   SimulatedProcess& client_process = simulator.add_process("client");
   peer.spawn([&]() -> Task<> {
     const std::unique_ptr<Listener> listener = peer.listen(kServerAddress).value();
@@ -106,8 +111,12 @@ void fuzz_client(bool is_authenticated, std::span<const InputSection> sections) 
 std::vector<FuzzInput> make_seed_inputs() {
   std::string greeting = "STREWRPC" + std::string(56, '\0');
   greeting[8] = kRpcVersion;
+  const InputSection keepalive = make_frame({.type = FrameType::kKeepalive});
+  std::array<uint8_t, kChecksumFrameBytes> checksums{};
+  encode_checksum_frame(to_bytes(keepalive.content), {}, {}, checksums);
   return {{{0, ""}, {kWaitForReplies, greeting}},
           {{kTestsClient, ""}, {kWaitForReplies, greeting}},
+          {{kIsAuthenticated | kHasChecksums, ""}, {make_padded_kind(0), copy_to_string(checksums)}, keepalive},
           make_frame_input(kIsAuthenticated, FrameType::kRequest, kAppendSlice.number),
           make_frame_input(kIsAuthenticated | kTestsClient, FrameType::kResponse, 0)};
 }
@@ -115,7 +124,8 @@ std::vector<FuzzInput> make_seed_inputs() {
 void run_fuzz_input(const FuzzInput& input) {
   const uint8_t mode = input.front().kind;
   const auto fuzz_side = (mode & kTestsClient) != 0 ? fuzz_client : fuzz_server;
-  fuzz_side((mode & kIsAuthenticated) != 0, std::span(input).subspan(1));
+  const ClusterVersion max_version = (mode & kHasChecksums) != 0 ? kSecondClusterVersion : kFirstClusterVersion;
+  fuzz_side((mode & kIsAuthenticated) != 0, {kFirstClusterVersion, max_version}, std::span(input).subspan(1));
 }
 
 }  // namespace strew

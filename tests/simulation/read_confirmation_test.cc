@@ -72,10 +72,10 @@ TEST_F(ReadConfirmationTest, ReadSendsFiveRenewals) {
 }
 
 TEST_F(ReadConfirmationTest, ReadFromADiskSharesItsPacketWithARenewal) {
-  constexpr uint64_t kBlockCount = 64;  // Written directly into a chunk, with 8 blocks on each of 8 disks.
+  constexpr uint64_t kWrittenBlockCount = 64;  // Written directly into a chunk, with 8 blocks on each of 8 disks.
   crash_gateway(1);
-  ASSERT_TRUE(owner.run(session->write(kMiB, make_block('b', kBlockCount))));
-  for (uint64_t block = 0; block < kBlockCount; block += 8) {
+  ASSERT_TRUE(owner.run(session->write(kMiB, make_block('b', kWrittenBlockCount))));
+  for (uint64_t block = 0; block < kWrittenBlockCount; block += 8) {
     uint64_t min_count = UINT64_MAX;
     for (int attempt = 0; attempt < 5; ++attempt) {
       simulator.run_for(110ms);

@@ -25,6 +25,21 @@ constexpr size_t kMaxRefusalCount = 1000;
 constexpr size_t kRandomRelayCount = 2;
 constexpr size_t kMassSilenceMachineCount = 4;
 
+// Disks of other clusters have the same IDs, so those count only while a node may still run a release without UUIDs.
+std::vector<DiskId> list_healthy_disks(const DiskRegistry& registry, const wire::ProbeNodeResponse& reply) {
+  std::vector<DiskId> ids;
+  if (reply.healthy_disk_uuids().empty() && registry.get_active_version() < kSecondClusterVersion) {
+    for (const uint32_t id : reply.healthy_disks()) ids.push_back(DiskId{id});
+  }
+  for (const std::string& uuid : reply.healthy_disk_uuids()) {
+    const DiskRegistry::Disk* disk = registry.find_disk(uuid);
+    if (disk != nullptr && std::ranges::count(reply.healthy_disks(), std::to_underlying(disk->get_id())) != 0) {
+      ids.push_back(disk->get_id());
+    }
+  }
+  return ids;
+}
+
 }  // namespace
 
 FailureDetector::FailureDetector(Runtime& runtime, const ControllerSettings& settings, RpcClient& rpc,
@@ -316,9 +331,9 @@ Task<bool> FailureDetector::send_probe(MachineId id, MachineId relay) {
     return entry.second.record.start_id() == reply->body.start_id();
   };
   if (!is_answered && std::ranges::any_of(registry_.get_machines(), has_sent_reply)) co_return false;
-  for (const uint32_t disk : reply->body.healthy_disks()) {
-    if (!registry_.get_machines().at(id).disks.contains(DiskId{disk})) continue;
-    DiskEvidence& evidence = disks_[DiskId{disk}];
+  for (const DiskId disk : list_healthy_disks(registry_, reply->body)) {
+    if (!registry_.get_machines().at(id).disks.contains(disk)) continue;
+    DiskEvidence& evidence = disks_[disk];
     evidence.present_at = evidence.progressed_at = observed_time_;
     // A reply also lists slow disks, unless they are hung. So it does not override a recent heartbeat.
     evidence.is_slow &= is_heartbeat_recent(id);

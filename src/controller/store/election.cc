@@ -40,8 +40,8 @@ Result<> check_controller_version(Runtime& runtime, ClusterVersion active_versio
   return make_error(ErrorCode::kCorrupt, "{}", fit.error().message);
 }
 
-Election::Election(Runtime& runtime, MetadataStore& metadata, std::string name)
-    : runtime_(runtime), metadata_(metadata), name_(std::move(name)) {
+Election::Election(Runtime& runtime, MetadataStore& metadata, std::string name, ClusterIdentity* identity)
+    : runtime_(runtime), metadata_(metadata), name_(std::move(name)), identity_(identity) {
   runtime.fill_secure_random({reinterpret_cast<MutableBytes::value_type*>(&process_id_), sizeof(process_id_)});
 }
 
@@ -54,6 +54,7 @@ Task<Result<Leadership>> Election::campaign(std::function<bool()> has_state) {
     if (current && current->record.cluster_version() != 0) {
       CO_RETURN_IF_ERROR(check_controller_version(runtime_, current->record.cluster_version()));
     }
+    if (current && identity_ != nullptr) identity_->set_id(current->record.cluster_id());
     // The leader cannot renew while the metadata store is slow or down, so that time does not count against it.
     const Duration elapsed = std::min(runtime_.now() - polled_at, 2 * kPollInterval);
     polled_at = runtime_.now();

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "controller/control_state.pb.h"
+#include "rpc/cluster_identity.h"
 #include "runtime/metadata_store.h"
 #include "runtime/runtime.h"
 
@@ -37,7 +38,8 @@ Result<> check_controller_version(Runtime& runtime, ClusterVersion active_versio
 
 class Election {
  public:
-  Election(Runtime& runtime, MetadataStore& metadata, std::string name);
+  // A campaign copies the leader key's cluster ID to identity, unless that is null.
+  Election(Runtime& runtime, MetadataStore& metadata, std::string name, ClusterIdentity* identity = nullptr);
 
   // Returns when this controller has begun a new term, or with kCorrupt if the leader key is unreadable.
   // While has_state returns false, it waits longer by the time that it would take to load the state, up to twice
@@ -54,6 +56,7 @@ class Election {
   Runtime& runtime_;
   MetadataStore& metadata_;
   std::string name_;
+  ClusterIdentity* identity_;
   uint64_t process_id_ = 0;
   bool has_led_ = false;
   std::string failure_;

@@ -303,7 +303,12 @@ Task<Result<>> LeaderStore::commit_transaction(stored::Leader record, Changes ch
   Leadership next{.record = std::move(record), .renewed_at = runtime_.now()};
   next.record.set_write_count(leadership_.record.write_count() + 1);
   // The cluster that a leader creates in an emptied etcd never gets holders, and must exclude no controller.
-  if (!holders_.disks().empty()) next.record.set_cluster_version(read_cluster(state_.image).active_version());
+  next.record.clear_cluster_id();
+  if (!holders_.disks().empty()) {
+    const stored::Cluster cluster = read_cluster(state_.image);
+    next.record.set_cluster_version(cluster.active_version());
+    next.record.set_cluster_id(cluster.id());
+  }
   next.value = encode_stored_value(next.record);
   MetadataTransaction transaction = make_leader_transaction(leadership_, next.value);
   std::ranges::move(changes, std::back_inserter(transaction.changes));

@@ -111,6 +111,7 @@ class SimulatedNetwork::StreamSocket : public Socket {
 
   Task<Result<>> send(BufferChain data) override {
     if (local_->send_observer) local_->send_observer(data);
+    if (network_.bit_flip_probability_ > 0) damage_at_random(data);
     uint64_t transmitted_offset = remote_->sent_offset;
     for (Buffer& piece : data) {
       while (!piece.empty()) {
@@ -132,6 +133,17 @@ class SimulatedNetwork::StreamSocket : public Socket {
   }
 
  private:
+  // Each piece is equally likely, so that small messages are hit as often as payloads.
+  void damage_at_random(BufferChain& data) {
+    SeededRandom& random = network_.events_.get_random();
+    if (data.empty() || !random.generate_bool(network_.bit_flip_probability_)) return;
+    Buffer& piece = data[random.generate_below(data.size())];
+    if (piece.empty()) return;
+    piece = Buffer::copy_from(piece.span());
+    const size_t offset = random.generate_below(piece.size());
+    piece.data()[offset] ^= 1U << random.generate_below(8);
+  }
+
   size_t choose_segment_size(size_t max_size) {
     SeededRandom& random = network_.events_.get_random();
     if (!random.generate_bool(network_.settings_.segmentation_probability)) return max_size;

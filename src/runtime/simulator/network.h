@@ -1,7 +1,8 @@
 // Stream sockets between simulated hosts, with the behavior of TCP.
 //
 // Invariants:
-// - Bytes arrive in order and unchanged, in arbitrary segments, and a sender blocks when the buffer is full.
+// - Bytes arrive in order, in arbitrary segments, and a sender blocks when the buffer is full. They arrive unchanged
+//   unless set_bit_flip_probability was called.
 // - A partition stalls a stream without losing bytes. The stream continues when the link is restored.
 // - A host that loses power sends nothing, not even a reset. Once it is back, it resets a peer that sends to it.
 #pragma once
@@ -59,6 +60,8 @@ class SimulatedNetwork {
   // Blocks both directions.
   void partition(const SimulatedHost& first, const SimulatedHost& second);
   void set_link_conditions(const SimulatedHost& host, const LinkConditions& conditions);
+  // For each send on any connection, of one flipped bit that TCP's checksum misses.
+  void set_bit_flip_probability(double probability) { bit_flip_probability_ = probability; }
   // Removes all blocks and delays.
   void heal();
 
@@ -108,6 +111,7 @@ class SimulatedNetwork {
   std::map<std::string, Binding> bindings_;
   std::list<EndpointPointer> open_endpoints_;
   ConnectionObserver connection_observer_;
+  double bit_flip_probability_ = 0;
 };
 
 }  // namespace strew

@@ -25,7 +25,9 @@ Task<Result<Message<wire::ProbeNodeResponse>>> answer_probe(ScriptedNode& node, 
   wire::ProbeNodeResponse response;
   response.set_start_id(node.heartbeat.start_id());
   for (const auto& disk : node.heartbeat.disks()) {
-    if (disk.failure().empty() && !(disk.is_slow() && node.are_slow_disks_hung)) response.add_healthy_disks(disk.id());
+    if (!disk.failure().empty() || (disk.is_slow() && node.are_slow_disks_hung)) continue;
+    response.add_healthy_disks(disk.id());
+    response.add_healthy_disk_uuids(disk.uuid());
   }
   co_return Message<wire::ProbeNodeResponse>{response};
 }

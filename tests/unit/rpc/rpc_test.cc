@@ -36,6 +36,14 @@ Buffer make_header(const FrameHeader& header) {
   return buffer;
 }
 
+// With the checksum frame that precedes it on a connection without TLS.
+Buffer make_frame(const FrameHeader& header, const Buffer& body = {}) {
+  const Buffer encoded = make_header(header);
+  const Buffer checksums = Buffer::allocate(kChecksumFrameBytes);
+  encode_checksum_frame(encoded.span(), body.span(), {}, checksums.span());
+  return flatten({checksums, encoded, body});
+}
+
 class RpcTest : public ::testing::Test {
  protected:
   void start_server(const RpcSettings& settings = {}) {
@@ -279,20 +287,23 @@ TEST_F(RpcTest, ServerShedsATlsHandshakeBeforeItsClientTimesOut) {
 TEST_F(RpcTest, MalformedFrameCostsOnlyItsConnection) {
   start_server();
   ASSERT_TRUE(call(kEcho));
-  const Buffer offer = make_header(
-      {.type = FrameType::kRequest, .priority = Priority::kGc, .code = kEcho.number, .payload_bytes = kMiB});
+  const Buffer offer =
+      make_frame({.type = FrameType::kRequest, .priority = Priority::kGc, .code = kEcho.number, .payload_bytes = kMiB});
   const std::vector<BufferChain> inputs = {
-      {Buffer::allocate_zeroed(kFrameHeaderBytes)},
-      {make_header({.type = FrameType::kRequest, .body_bytes = UINT32_MAX})},
-      {make_header({.type = FrameType::kResponse})},
-      {make_header({.type = FrameType::kRequest, .code = kEcho.number, .body_bytes = 1}), Buffer::allocate_zeroed(1)},
-      {make_header({.type = FrameType::kGrant, .payload_bytes = kBlockBytes})},
-      {make_header({.type = FrameType::kAcknowledgement})},
+      {make_frame({.type = FrameType{}})},
+      {Buffer::allocate_zeroed(kChecksumFrameBytes + kFrameHeaderBytes)},
+      {make_frame({.type = FrameType::kChecksum, .body_bytes = 4}, Buffer::allocate_zeroed(4))},
+      {make_frame({.type = FrameType::kClusterId, .body_bytes = kMaxClusterIdBytes + 1})},
+      {make_frame({.type = FrameType::kRequest, .body_bytes = UINT32_MAX})},
+      {make_frame({.type = FrameType::kResponse})},
+      {make_frame({.type = FrameType::kRequest, .code = kEcho.number, .body_bytes = 1}, Buffer::allocate_zeroed(1))},
+      {make_frame({.type = FrameType::kGrant, .payload_bytes = kBlockBytes})},
+      {make_frame({.type = FrameType::kAcknowledgement})},
       {offer, offer},
-      {offer, make_header({.type = FrameType::kPiece, .payload_bytes = kMiB})},
+      {offer, make_frame({.type = FrameType::kPiece, .payload_bytes = kMiB})},
   };
   for (const BufferChain& input : inputs) EXPECT_TRUE(is_disconnected_after(input));
-  EXPECT_FALSE(is_disconnected_after({make_header({.type = FrameType::kRequest, .code = kEcho.number})}));
+  EXPECT_FALSE(is_disconnected_after({make_frame({.type = FrameType::kRequest, .code = kEcho.number})}));
   EXPECT_EQ(simulator.get_event_count("rpc.connection_rejected"), inputs.size());
   EXPECT_TRUE(call(kEcho));
 }
@@ -446,11 +457,12 @@ TEST_F(RpcTest, UnreadResponseBodiesCountTowardTheMemoryBound) {
   std::unique_ptr<Socket> socket = client_process.run(client_process.connect(kAddress)).value();
   ASSERT_TRUE(client_process.run(authenticate_as_client(client_process, socket, kKey)));
   for (uint32_t call_id = 0; call_id < 256; ++call_id) {
-    const Buffer header = make_header({.type = FrameType::kRequest,
-                                       .code = kEcho.number,
-                                       .call_id = call_id,
-                                       .body_bytes = static_cast<uint32_t>(body.size())});
-    ASSERT_TRUE(client_process.run(socket->send({header, body})));
+    const Buffer frame = make_frame({.type = FrameType::kRequest,
+                                     .code = kEcho.number,
+                                     .call_id = call_id,
+                                     .body_bytes = static_cast<uint32_t>(body.size())},
+                                    body);
+    ASSERT_TRUE(client_process.run(socket->send({frame})));
   }
   EXPECT_GT(simulator.get_event_count("rpc.server_busy"), 192);
   simulator.run_for(1s);  // The unsent responses, which hold no credit, become inactive.
