@@ -228,12 +228,16 @@ TEST_F(ScrubDamageTest, ScrubReachesAMemberAlthoughTheLeaderKeepsChanging) {
   write_chunks();
   flip_bits_on_first_disk();
   partition_first_node(6);
+  const auto check_leader = [this]() -> Result<> {
+    RETURN_IF_ERROR(cluster.call_api("GET", "/v1/placement"));
+    return {};
+  };
   for (int count = 0; count < 40; ++count) {
-    simulator.run_for(kScrubPeriod / 8);
+    simulator.run_for(5500ms);  // Enough to store the cursor, and for 3 attempts.
     cluster.crash(cluster.find_leader());
     cluster.start_all();
+    ASSERT_TRUE(is_success(cluster.wait_until(check_leader, 30s, 100ms)));
   }
-  simulator.run_for(20s);
   EXPECT_TRUE(is_success(verify_chunks(cluster)));
 }
 
