@@ -5,7 +5,7 @@ import socket
 import struct
 from urllib.parse import urlsplit
 
-READ, WRITE, TRIM = 0, 1, 4
+READ, WRITE, DISCONNECT, TRIM = 0, 1, 2, 4
 
 
 def encode_request(command, cookie, offset, size_bytes):

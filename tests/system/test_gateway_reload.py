@@ -18,7 +18,7 @@ from bench.local_cluster import BLOCK_BYTES, KIB, MIB, wait_until
 from cluster_control import CONTROLLERS, get_volume, list_nodes, send_signal
 from guest_steps import boot_guest, finish_migration, get_disk_bytes, start_destination, start_migration, try_write
 from history import HistoryRecorder, find_violations
-from raw_nbd import READ, WRITE, RawNbdClient, encode_request
+from raw_nbd import DISCONNECT, READ, WRITE, RawNbdClient, encode_request
 from reload_steps import (count_log_lines, install_binary, reload_gateway, request_reload,
                           restart_from_installed_binary)
 from support import assert_fully_redundant, assert_refused, connect_nbd, run_tool, wait_for_command
@@ -91,6 +91,17 @@ def test_client_whose_write_waits_for_itself_does_not_block_a_reload(cluster):
         client.send_write(MIB, make_data("probed"))
         wait_until(lambda: get_volume(cluster, "disk")["writes"]["longest_wait_seconds"] > 0.5, "the write waits")
         reload_gateway(cluster)
+
+
+def test_client_that_has_asked_to_disconnect_gets_its_replies(cluster):
+    with contextlib.closing(RawNbdClient(cluster.create_volume("disk", 64 * MIB))) as client:
+        cookie = client.send_request(READ, 0, 32 * MIB)
+        client.send_request(DISCONNECT, 0, 0)
+        client.socket.recv(1, socket.MSG_PEEK)
+        reload_gateway(cluster)
+        assert client.receive_reply() == (cookie, 0)
+        assert client.socket.recv(1) == b""
+    wait_until(lambda: get_volume(cluster, "disk")["clients"] == [], "the volume has no client")
 
 
 def test_connection_keeps_its_content_its_options_and_its_record(cluster):

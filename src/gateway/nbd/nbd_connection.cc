@@ -66,7 +66,8 @@ Connection::Connection(Runtime& runtime, Socket& socket, SessionProvider& sessio
       settings_(settings),
       negotiation_(std::move(negotiation)),
       memory_(admission.memory, [this] { evict_client(); }),
-      reply_socket_(socket, memory_),
+      client_socket_(socket),
+      reply_socket_(client_socket_, memory_),
       reader_(socket, negotiation_ ? Buffer::copy_from(to_bytes(negotiation_->unread_input)) : Buffer()),
       writer_(reply_socket_),
       replies_(runtime, (transport != nullptr ? *transport : socket).get_descriptor(), reader_, writer_, &requests_),
@@ -88,25 +89,35 @@ Task<> Connection::run(Event& is_stopping) {
     co_await is_stopping.wait();
     if (unsent_output_ == nullptr) is_closing_.set();
   });
+  loops_.spawn([this]() -> Task<> {
+    co_await client_socket_.get_discard_event().wait();
+    co_await watch_closed_client();
+  });
   loops_.spawn(send_replies());
   loops_.spawn(receive_input());
   co_await is_closing_.wait();
-  if (!is_finished_.is_set()) loops_.spawn(finish_requests());
-  // A request of a client that has gone must not wait without limit, because later writes wait for it.
-  size_t request_count = requests_.get_task_count();
-  while (!co_await is_finished_.wait(runtime_.now() + settings_.close_timeout)) {
-    const bool is_stalled = std::exchange(request_count, requests_.get_task_count()) == requests_.get_task_count();
-    if (is_stalled && request_count > 0 && !export_.session->is_throttled() &&
-        reply_socket_.get_peer_state() != PeerState::kConnected)
-      break;
+  if (!is_finished_.is_set()) {
+    loops_.spawn(finish_requests());
+    loops_.spawn(watch_closed_client());
   }
+  co_await is_finished_.wait();
   runtime_.count_event("nbd.dropped_requests", requests_.get_task_count());
+}
+
+// A request of a client that has gone must not wait without limit, because later writes wait for it.
+Task<> Connection::watch_closed_client() {
+  while (true) {
+    const uint64_t ended_count = ended_request_count_;
+    co_await sleep_for(settings_.close_timeout);
+    if (ended_count == ended_request_count_ && requests_.get_task_count() > 0 && !export_.session->is_throttled() &&
+        reply_socket_.get_peer_state() != PeerState::kConnected)
+      co_return drop_requests();
+  }
 }
 
 Task<> Connection::send_replies() {
   (void)co_await writer_.run();
-  has_send_failed_ = true;
-  // A client may close its socket right after NBD_CMD_DISC, and its requests must still complete.
+  // The requests before NBD_CMD_DISC complete, whatever happens to their replies.
   if (has_disconnect_request_) co_await requests_.join();
   drop_requests();
 }
@@ -138,6 +149,9 @@ Task<> Connection::receive_input() {
     export_.session->record_disconnect_request();
     co_return is_closing_.set();
   }
+  // The half-close of a unix socket leaves it connected, but the client has ended the connection itself.
+  if (has_error(result, ErrorCode::kClosed) && reply_socket_.get_peer_state() == PeerState::kConnected)
+    export_.session->record_disconnect_request();
   runtime_.count_event(result.error().code == ErrorCode::kInvalidArgument ? "nbd.malformed_request"
                                                                           : "nbd.connection_lost");
   runtime_.get_logger().info("nbd_connection_lost export={:?} error={:?}", export_.name, result.error().message);
@@ -173,7 +187,9 @@ void Connection::close_if_client_stalls() {
 
 bool Connection::try_save_state(wire::KeptThread& thread) {
   Socket& socket = reader_.get_socket();
-  if (socket.get_descriptor() < 0 || is_closing_.is_set() || is_negotiating()) return true;
+  if (socket.get_descriptor() < 0 || is_negotiating()) return true;
+  // The successor reads NBD_CMD_DISC again, which is still in next_request_.
+  if (is_finished_.is_set() || (is_closing_.is_set() && !has_disconnect_request_)) return true;
   if (replies_.has_partial_header()) return false;
   STREW_CHECK(requests_.get_task_count() == 0);
   if (unsent_output_ == nullptr) socket.detach_stream(unsent_output_ = std::make_shared<BufferChain>());
@@ -211,7 +227,8 @@ Task<> Connection::finish_requests() {
     runtime_.count_event("nbd.close_timeout");
     is_finished_.set();
   });
-  if (!has_send_failed_) co_await writer_.drain();
+  co_await writer_.drain();
+  if (unsent_output_ != nullptr) co_return;  // The successor of a reload sends the rest.
   // A request that arrives after the close resets the connection, which discards the replies in the kernel's buffer.
   if (!has_disconnect_request_) (void)co_await replies_.wait_until_delivered();
   is_finished_.set();
@@ -372,6 +389,8 @@ Task<> Connection::execute_request(Request request, Buffer payload,
     co_return send_success(request);
   }
 
+  if (!is_write_command(command) && client_socket_.get_discard_event().is_set()) co_return;
+
   Session& session = *export_.session;
   if (command == Command::kRead) {
     Result<BufferChain> data = co_await session.read(request.offset, request.size_bytes);
@@ -389,6 +408,7 @@ Task<> Connection::execute_request(Request request, Buffer payload,
 }
 
 void Connection::release_request(const Request& request) {
+  ++ended_request_count_;
   memory_.finish_request(get_transfer_bytes(request), writer_.get_unsent_bytes());
   replies_.remove_request(request);
 }

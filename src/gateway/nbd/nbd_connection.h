@@ -2,12 +2,14 @@
 //
 // Invariants:
 // - Requests start in the order of their arrival, and none starts once the connection is closing.
-// - NBD_CMD_DISC and a shutdown finish the started requests. Every other end drops them without a reply.
+// - NBD_CMD_DISC, also behind a close, and a shutdown finish the started requests. Every other end drops them without a
+// reply.
 // - In a reload, a request that has not started passes to the successor as unread input.
 // - Memory is bounded by the limits of NbdSettings, unsent replies included.
 #pragma once
 
 #include "gateway/frontend/large_write_batcher.h"
+#include "gateway/nbd/discarding_socket.h"
 #include "gateway/nbd/nbd_handshake.h"
 #include "gateway/nbd/reply_stream.h"
 
@@ -28,6 +30,7 @@ class Connection final : private frontend::ReloadPause::Participant {
   Task<> receive_input();
   Task<Result<Export>> reopen_export();
   Task<> watch_session();
+  Task<> watch_closed_client();
   Task<> finish_requests();
   void drop_requests();
   void evict_client();
@@ -63,6 +66,7 @@ class Connection final : private frontend::ReloadPause::Participant {
   const NbdSettings& settings_;
   std::optional<NbdNegotiation> negotiation_;  // If another server began it.
   frontend::RequestMemory::Account memory_;
+  DiscardingSocket client_socket_;
   frontend::AccountedSocket reply_socket_;
   StreamReader reader_;
   StreamWriter writer_;
@@ -82,7 +86,7 @@ class Connection final : private frontend::ReloadPause::Participant {
   bool is_awaiting_header_ = false;
   bool is_buffer_watched_ = false;  // release_buffer_when_idle is running.
   bool has_disconnect_request_ = false;
-  bool has_send_failed_ = false;
+  uint64_t ended_request_count_ = 0;
   TimePoint next_log_time_ = TimePoint::min();
   Event is_closing_;
   Event is_finished_;

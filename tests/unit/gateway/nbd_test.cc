@@ -295,6 +295,22 @@ TEST_F(NbdCloseTest, DisconnectFinishesRequestsOfAClientThatHasGone) {
   EXPECT_EQ(resume_volume(), "ab");
 }
 
+// The first replies cannot be sent, long before the server reads NBD_CMD_DISC.
+TEST_F(NbdCloseTest, DisconnectFinishesUnreadRequestsOfAClientThatHasGone) {
+  start_writes(1);
+  std::string requests;
+  for (uint64_t offset = 2; offset < 200; ++offset) requests += encode_write(offset, "c");
+  send(requests + encode_request(kDisconnect, 0, 0));
+  simulator.run_for(10ms);
+  socket.reset();
+  for (int count = 0; count < 200; ++count) {
+    simulator.run_for(10ms);
+    volume.is_running.set();
+    volume.is_running.reset();
+  }
+  EXPECT_EQ(resume_volume(), "ab" + std::string(198, 'c'));
+}
+
 TEST_F(NbdCloseTest, AbruptCloseDropsRequests) {
   start_writes(8);
   socket.reset();
