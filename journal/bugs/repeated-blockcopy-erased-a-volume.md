@@ -11,6 +11,6 @@ The gateway cannot refuse the copy itself: it sees a second connection that writ
 
 **Cost.** A guest without `error_policy='stop'` needs one restart before it can move live.
 
-The nightly block of backup.md had a related flaw: it discarded the output of `qemu-io`, which is where read errors are printed, and it did not check the flush at the close. It now prints the errors, and ends with an explicit flush.
+The nightly block of backup.md had a related flaw: it discarded the output of `qemu-io`, which is where read errors are printed. It now prints them.
 
 **Test.** `tests/system/test_move_from_ceph.py`.

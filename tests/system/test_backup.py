@@ -90,6 +90,24 @@ def test_manual_overwrites_no_volume_and_no_backup(cluster, data_directory):
     assert len(backups) == 2 and backups == {path: path.read_bytes() for path in backups}
 
 
+def test_truncated_backup_is_neither_continued_nor_restored(cluster, data_directory):
+    cluster.create_volume("vm1", 2 * MIB)
+    with open_volume(cluster, "vm1") as handle:
+        handle.pwrite(b"A" * 2 * MIB, 0)
+    assert_step_succeeds(cluster, "The first backup", data_directory)
+    base_path = data_directory / "monday.qcow2"
+    base = base_path.read_bytes()
+    base_path.write_bytes(base[:MIB])
+    assert run_backup_step(cluster, "Each night", data_directory).returncode != 0
+    assert list_snapshot_names(cluster) == ["monday"]
+
+    base_path.write_bytes(base)
+    assert_step_succeeds(cluster, "Each night", data_directory)
+    base_path.write_bytes(base[:MIB])
+    cluster.run_command("volume", "rename", "vm1", "original")
+    assert "monday.qcow2 is truncated" in run_backup_step(cluster, "Restoring", data_directory).stderr
+
+
 def test_failed_nightly_copy_keeps_the_previous_snapshot_and_can_be_repeated(cluster, data_directory):
     cluster.create_volume("vm1", 2 * MIB)
     assert_step_succeeds(cluster, "The first backup", data_directory)
@@ -97,7 +115,9 @@ def test_failed_nightly_copy_keeps_the_previous_snapshot_and_can_be_repeated(clu
         handle.pwrite(b"A" * MIB, 0)
     # The real qemu-io gets a read beyond the end, which fails, and then the reads of the block.
     failing_copy = f'(echo "read -q 4M 4k"; cat) | {shutil.which("qemu-io")} "$@"'
-    for tools in ({"qemu-io": failing_copy}, {"nbdinfo": "exit 1"}):
+    # A file system may report a failed write only to the next sync.
+    failing_sync = f'strace -f -o /dev/null -e inject=fdatasync:error=ENOSPC {shutil.which("qemu-io")} "$@"'
+    for tools in ({"qemu-io": failing_copy}, {"qemu-io": failing_sync}, {"nbdinfo": "exit 1"}):
         assert run_backup_step(cluster, "Each night", data_directory, tools).returncode != 0
         assert list_snapshot_names(cluster) == ["monday", "tuesday"]
         assert not (data_directory / "tuesday.qcow2").exists()
