@@ -441,6 +441,7 @@ Result<> run_controller(const Config& config, const RoleOptions& options) {
   if (config.etcd_endpoints.empty())
     return make_error(ErrorCode::kInvalidArgument, "cluster.etcd_endpoints is not set");
   ASSIGN_OR_RETURN(ControllerSettings settings, complete_settings(config.controller, config, options));
+  settings.write_timeout = config.gateway.write_timeout;
   // Without this file, cluster.key would be the only way to the data key.
   if (settings.data_key_store == nullptr) {
     const Path path = config.directory / ("data-keys-" + absl::StrReplaceAll(settings.name, {{"/", "-"}}));

@@ -128,7 +128,7 @@ Task<> LeaderTerm::load_and_tick(Task<Result<DecodedState>> read_state) {
     state_.slowness.tick();
     state_.journals.tick();
     state_.owner_monitor.tick();
-    if (state_.verifier.is_verified() && is_serving()) api::maintain_trash(state_);
+    if (state_.verifier.is_verified() && is_serving() && !lacks_holders) api::maintain_trash(state_);
     if (!state_.verifier.is_verified() || runtime_.now() - recorded_at < state_.settings.progress_interval) continue;
     state_.registry.record_progress();
     state_.registry.record_plaintext_erasures();

@@ -45,6 +45,8 @@ struct ControllerSettings {
   Duration detached_volume_timeout = 10s;
   // How long a deleted volume can be restored. With 0, every deletion is permanent.
   Duration trash_retention = 24h;
+  // That of the gateways. The trash is purged for a write only when it has used a part of it.
+  Duration write_timeout = 20s;
 
   PlacementSettings placement;
 };

@@ -241,6 +241,18 @@ TEST_F(TrashSpaceTest, OverwritesThatGcKeepsUpWithPurgeNothing) {
   EXPECT_EQ(list_trash_names(cluster).size(), 3);
 }
 
+TEST_F(TrashSpaceTest, DrainOrWeightThatWouldFillTheOtherDisksIsRefused) {
+  // Up to the clients' reserve, 15 disks could still take the data.
+  const uint64_t usable_bytes = get_status().at("free_bytes");
+  fill_until_free_bytes(usable_bytes / 16 + 16 * kMiB);
+  for (const nlohmann::json& change : {nlohmann::json{{"is_draining", true}}, nlohmann::json{{"weight_bytes", kMiB}}}) {
+    const Result<nlohmann::json> reply = cluster.call_api("PATCH", "/v1/disks/1", change);
+    EXPECT_THAT(reply ? "" : reply.error().message, testing::HasSubstr("add a disk")) << change;
+  }
+  EXPECT_TRUE(cluster.call_api("PATCH", "/v1/disks/1", {{"weight_bytes", 62 * kMiB}}));
+  EXPECT_TRUE(cluster.call_api("PATCH", "/v1/disks/1", {{"weight_bytes", nullptr}}));
+}
+
 TEST_F(TrashSpaceTest, RebuildThatDoesNotFitPurgesNothingUntilAStripeLacksThreeFragments) {
   fill_trash();
   fill_until_free_bytes(80 * kMiB);
@@ -248,6 +260,16 @@ TEST_F(TrashSpaceTest, RebuildThatDoesNotFitPurgesNothingUntilAStripeLacksThreeF
   simulator.run_for(120s);
   ASSERT_GT(count_ranges_short_of_space(), 0);
   EXPECT_EQ(list_trash_names(cluster).size(), 3);
+  // A silent disk may return, also after repair has begun to replace it.
+  for (const Duration pause : {4s, 20s}) {
+    const uint64_t free_bytes = get_status().at("free_bytes");
+    cluster.get_node(2).process.pause();
+    simulator.run_for(pause);
+    cluster.get_node(2).process.resume();
+    simulator.run_for(30s);
+    EXPECT_EQ(list_trash_names(cluster).size(), 3);
+    if (pause == 4s) EXPECT_GE(get_status().at("free_bytes"), free_bytes * 9 / 10);
+  }
   erase_nodes({2, 3});
   ASSERT_TRUE(wait_for_event("trash.purged_for_space")) << get_status();
   const auto check_tolerance = [&]() -> Result<> {

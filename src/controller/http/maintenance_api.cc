@@ -80,8 +80,11 @@ Task<Result<Json>> handle_rack_change(ControlState& state, Command& command) {
   CO_ASSIGN_OR_RETURN(const std::set<MachineId> machines, get_rack_machines(state, name));
   CO_ASSIGN_OR_RETURN(const bool begins, get_maintenance_field(command.get_body()));
   CO_ASSIGN_OR_RETURN(const std::optional<bool> force, get_boolean_field(command.get_body(), "force"));
-  if (begins && force != true && !command.is_applied() &&
-      describe_rack(state, machines)["is_in_maintenance"] == false) {
+  const bool has_stopped =
+      describe_rack(state, machines)["is_in_maintenance"] == true && std::ranges::all_of(machines, [&](MachineId id) {
+        return state.registry.get_machines().at(id).record.is_silent();
+      });
+  if (begins && force != true && !command.is_applied() && !has_stopped) {
     const std::vector<std::string> objections = co_await list_stop_objections(state, machines);
     if (!objections.empty()) {
       co_return make_error(ErrorCode::kConflict, "rack {} cannot be stopped safely: {}", name, objections.front());

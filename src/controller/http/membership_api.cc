@@ -8,6 +8,7 @@
 #include "controller/http/stop_check.h"
 #include "controller/repair/repair_assessment.h"
 #include "controller/repair/repair_planning.h"
+#include "placement/shares.h"
 #include "protocol/space_reserve.h"
 
 namespace strew::api {
@@ -79,6 +80,49 @@ Json describe_erasure(const ControlState& state, const DiskRegistry::Disk& disk)
   return {{"state", "running"}, {"erased_bytes", erasure->erased_bytes()}};
 }
 
+// Returns the disks that are to hold data, silent ones included.
+std::vector<RingDisk> list_ring_disks(const ControlState& state, const std::set<DiskId>& excluded) {
+  std::vector<RingDisk> disks;
+  for (const auto& [id, disk] : state.disks.get_disks()) {
+    if (disk.state != wire::DISK_FAILED && !disk.is_draining && !excluded.contains(id))
+      disks.push_back(disk.get_ring_disk());
+  }
+  return disks;
+}
+
+// Returns the part of its usable space that the fullest disk would use after a rebalance.
+double predict_max_usage(const ControlState& state, std::vector<RingDisk> disks) {
+  uint64_t used_bytes = 0;
+  for (const auto& [id, disk] : state.disks.get_disks()) {
+    if (disk.state != wire::DISK_FAILED || state.placement.holds_data(id)) used_bytes += disk.used_bytes;
+  }
+  const Ring ring(std::move(disks));
+  const std::vector<double> shares = compute_disk_shares(ring);
+  double max_usage = 0;
+  for (size_t index = 0; index < shares.size(); ++index) {
+    const uint64_t capacity_bytes = state.disks.find_disk(ring.get_disks()[index].id)->capacity_bytes;
+    const uint64_t reserved_bytes =
+        std::min(capacity_bytes, get_reserved_bytes(capacity_bytes, wire::TRAFFIC_REBALANCE));
+    max_usage = std::max(max_usage, shares[index] * static_cast<double>(used_bytes) / kFragmentCount /
+                                        static_cast<double>(capacity_bytes - reserved_bytes + 1));
+  }
+  return max_usage;
+}
+
+// A change that relieves the fullest disk is always possible.
+Result<> check_weight_is_possible(const ControlState& state, const DiskEntry& disk, uint64_t weight_bytes) {
+  const std::vector<RingDisk> present_disks = list_ring_disks(state, {});
+  std::vector<RingDisk> disks = present_disks;
+  const auto changed = std::ranges::find(disks, disk.id, &RingDisk::id);
+  if (changed == disks.end() || !state.placement.get_summary().has_map) return {};
+  changed->weight = std::max<uint64_t>(1, weight_bytes);
+  const double usage = predict_max_usage(state, std::move(disks));
+  if (usage <= 1 - get_write_margin(state.disks) || usage <= predict_max_usage(state, present_disks)) return {};
+  return make_error(ErrorCode::kConflict,
+                    "with that weight of disk {}, a disk would need {:.0f}% of its space: add a disk", disk.id,
+                    100 * usage);
+}
+
 // description names the drained disks in an error.
 Result<> check_drain_is_possible(const ControlState& state, const std::set<DiskId>& drained,
                                  const std::string& description) {
@@ -99,12 +143,18 @@ Result<> check_drain_is_possible(const ControlState& state, const std::set<DiskI
     return make_error(ErrorCode::kConflict, "without {}, {} machines would hold data, and {} are needed: add one",
                       description, machines.size(), kFragmentCount);
   }
+  if (can_meet_rack_limit(list_ring_disks(state, {})) && !can_meet_rack_limit(list_ring_disks(state, drained))) {
+    return make_error(
+        ErrorCode::kConflict,
+        "without {}, a rack would hold over {} fragments of a stripe: add a machine to its rack, or a rack",
+        description, kMaxFragmentsPerRack);
+  }
   // A machine holds at most one fragment of each stripe.
   const uint64_t max_machine_bytes = divide_rounding_up(used_bytes, kFragmentCount);
   uint64_t usable_bytes = 0;
   std::map<RackId, uint64_t> racks;
   const bool has_rack_limit = can_meet_rack_limit(targets);
-  const double usable_share = has_rack_limit ? 1 - get_write_margin(state.disks) : 1;
+  const double usable_share = 1 - get_write_margin(state.disks);
   for (const auto& [key, machine_bytes] : machines) {
     racks[key.first] +=
         std::min(static_cast<uint64_t>(usable_share * static_cast<double>(machine_bytes)), max_machine_bytes);
@@ -134,6 +184,10 @@ Result<> change_disk(ControlState& state, const DiskEntry& disk, const Json& bod
       return make_error(ErrorCode::kConflict, "disk {} has failed, so its data is rebuilt and not drained", disk.id);
     }
     RETURN_IF_ERROR(check_drain_is_possible(state, {disk.id}, fmt::format("disk {}", disk.id)));
+  }
+  if (body.contains("weight_bytes")) {
+    RETURN_IF_ERROR(
+        check_weight_is_possible(state, disk, weight.is_null() ? disk.capacity_bytes : weight.get<uint64_t>()));
   }
   if (is_draining) state.registry.set_draining(disk.id, *is_draining);
   if (body.contains("weight_bytes")) state.registry.set_weight(disk.id, weight.is_null() ? 0 : weight.get<uint64_t>());
@@ -331,8 +385,8 @@ Task<Result<Json>> handle_machine_change(ControlState& state, Command& command) 
   if (change.is_failed == false) {
     co_return make_error(ErrorCode::kInvalidArgument, "is_failed ends when the machine returns");
   }
-  if (change.is_in_maintenance == true && !machine->record.is_in_maintenance() && force != true &&
-      !command.is_applied()) {
+  const bool has_stopped = machine->record.is_in_maintenance() && machine->record.is_silent();
+  if (change.is_in_maintenance == true && !has_stopped && force != true && !command.is_applied()) {
     const std::vector<std::string> objections = co_await list_stop_objections(state, {MachineId{machine->record.id()}});
     if (!objections.empty()) {
       co_return make_error(ErrorCode::kConflict, "machine {} cannot be stopped safely: {}", machine->record.name(),

@@ -11,7 +11,11 @@ namespace strew::api {
 namespace {
 
 constexpr size_t kPurgesPerCommit = 100;
-constexpr Duration kMaxWaitForSpace = 3s;
+// The parts of its timeout for which a write waits before a purge: while GC may help, and when live data fills the
+// disks.
+constexpr double kTimeoutShareForCollection = 0.5;
+constexpr double kTimeoutShareWithoutGarbage = 0.15;
+constexpr double kMinCollectableGarbageFraction = 0.02;
 
 Json describe_deleted_volume(const ControlState& state, const VolumeCatalog::Volume& volume) {
   const wire::VolumeRecord& record = volume.get_record();
@@ -48,19 +52,25 @@ bool is_write_headroom_used(const DiskTable& disks) {
   return free_bytes < headroom_bytes / 2;
 }
 
-// GC can free just enough to end each prediction of a full cluster, while some writes never get that space.
+// A purge is final, so it needs a write that would otherwise fail. The rest of the timeout is for freeing the space.
 bool are_writes_short_of_space(const ControlState& state) {
   const bool is_nearly_full = is_write_headroom_used(state.disks);
-  const auto has_waiting_writes = [](const auto& entry) {
-    const wire::IoRates& writes = entry.second.writes();
-    return writes.longest_wait_seconds() >= to_seconds(kMaxWaitForSpace);
-  };
-  return std::ranges::any_of(state.journals.get_journals(), [&](const auto& entry) {
-    const JournalTable::Journal& journal = entry.second;
-    if (!journal.report || !state.journals.is_gateway_up(journal)) return false;
-    return journal.report->is_full() ||
-           (is_nearly_full && std::ranges::any_of(journal.clients.get_reports(), has_waiting_writes));
-  });
+  double wait_seconds = 0;
+  for (const auto& [id, journal] : state.journals.get_journals()) {
+    if (!journal.report || !state.journals.is_gateway_up(journal)) continue;
+    // GC can free just enough to end each prediction of a full cluster, while some writes never get that space.
+    if (!journal.report->is_full() && !(is_nearly_full && journal.report->is_writable())) continue;
+    for (const auto& [volume, report] : journal.clients.get_reports()) {
+      // That gateway's timeout may be shorter than this controller's.
+      if (journal.report->is_full() && journal.report->is_writable() && report.writes().recent_failure_count() > 0)
+        return true;
+      wait_seconds = std::max(wait_seconds, report.writes().longest_wait_seconds());
+    }
+  }
+  const double used_share = wait_seconds / to_seconds(state.settings.write_timeout);
+  return used_share >= kTimeoutShareForCollection ||
+         (used_share >= kTimeoutShareWithoutGarbage && is_nearly_full &&
+          state.catalog.compute_garbage_fraction() < kMinCollectableGarbageFraction);
 }
 
 std::optional<Trash::Shortage> find_space_shortage(const ControlState& state) {

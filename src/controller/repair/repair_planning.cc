@@ -20,8 +20,6 @@ constexpr size_t kMeasureAttemptCount = 5;
 // These bound the size of a reply, and the requests in flight.
 constexpr size_t kMeasuredIntervalsPerRequest = 64;
 constexpr size_t kMaxConcurrentRequests = 2048;
-// A rebuild that cannot fit must not stop the writes, unless its stripes are one failure from their last 8 fragments.
-constexpr size_t kMinUrgentLostCount = 3;
 
 // Prefers the disks most likely to hold every chunk of the range, and to answer quickly. A disk that has failed to
 // answer is still a candidate, because a stall of the controller makes all requests in flight time out.
@@ -200,7 +198,7 @@ std::optional<MoveRequest> RepairPlanning::make_request(RingPosition first) cons
   MoveRequest request{.range = item->range,
                       .fragments = item->to_move,
                       .is_rebalance = !item->is_degraded,
-                      .may_take_headroom = item->lost.count() >= kMinUrgentLostCount,
+                      .may_take_headroom = item->may_take_headroom,
                       .stored_bytes = *item->stored_bytes};
   if (!request.is_rebalance && (request.fragments | assess_range(item->range, context_.disks).impaired).count() == 1) {
     request.read_amplification = item->read_amplification;

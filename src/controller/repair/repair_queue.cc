@@ -142,8 +142,7 @@ void RepairQueue::count_item(const RepairItem& item, int64_t increment) {
   if (item.is_held) totals_.held_count += increment;
   if (item.unplaceable.any()) {
     (item.is_short_of_space ? totals_.short_of_space_count : totals_.short_of_machines_count) += increment;
-    if (item.is_short_of_space && item.lost.count() >= kUrgentLostCount)
-      totals_.urgent_short_of_space_count += increment;
+    if (item.is_short_of_space && item.may_purge_trash) totals_.urgent_short_of_space_count += increment;
   }
   if (!item.stored_bytes && (item.to_move | item.incoming).any()) totals_.unmeasured_count += increment;
   const uint64_t remaining_bytes = item.stored_bytes.value_or(0) * (item.to_move | item.incoming).count();
@@ -173,8 +172,9 @@ bool RepairQueue::derive_state(RepairItem& item) {
   item.max_lost_count = count_max_lost_fragments(item, colocated, needs_check);
 
   item.to_move = assessment.get_required_moves() | item.full | find_replaced_targets(item, assessment);
-  if ((item.lost & ~assessment.briefly_silent).count() >= kUrgentLostCount && !item.is_known_empty &&
-      context_.disk_table.is_silence_trusted()) {
+  item.may_take_headroom = (item.lost & ~assessment.briefly_silent).count() >= kUrgentLostCount;
+  item.may_purge_trash = (item.lost & ~assessment.silent).count() >= kUrgentLostCount;
+  if (item.may_take_headroom && !item.is_known_empty && context_.disk_table.is_silence_trusted()) {
     item.to_move |= assessment.silent & ~assessment.briefly_silent;
   }
   if (!is_repairable) item.to_move.reset();

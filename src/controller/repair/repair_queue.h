@@ -96,6 +96,9 @@ struct RepairItem {
   bool is_degraded = false;
   FragmentSet unavailable;
   FragmentSet lost;  // Unavailable or damaged.
+  // A rebuild that cannot fit must not stop the writes, unless its stripes are one failure from their last 8 fragments.
+  bool may_take_headroom = false;  // It lacks kUrgentLostCount fragments, besides those of briefly silent disks.
+  bool may_purge_trash = false;    // The same, besides those of all silent disks, which may return.
   // An upper bound on how many fewer machine failures a chunk survives than with full redundancy.
   uint8_t max_lost_count = 0;
   FragmentSet to_move;   // Should leave the disk in the layout.
@@ -121,7 +124,7 @@ struct RepairTotals {
   int64_t scrub_count = 0;
   int64_t held_count = 0;
   int64_t short_of_space_count = 0;
-  int64_t urgent_short_of_space_count = 0;  // Those of them that lack at least kUrgentLostCount fragments.
+  int64_t urgent_short_of_space_count = 0;  // Those of them with may_purge_trash.
   int64_t short_of_machines_count = 0;
   int64_t remaining_bytes = 0;
   int64_t unmeasured_count = 0;  // The items that remaining_bytes does not include yet.

@@ -16,6 +16,8 @@ constexpr Duration kMaxTrashClockInterval = 1min;
 constexpr int kTrashClockWritesPerRetention = 16;
 constexpr size_t kMaxExpiriesPerTick = 32;
 constexpr size_t kMaxPurgesPerShortageStep = 4096;
+// A tenant's growth is measured over one to two of these.
+constexpr Duration kTenantSampleInterval = 10min;
 constexpr size_t kMaxQuotedEntryCount = 5;
 // The first purge of a shortage frees this share of the capacity, and each further one twice as much as the previous.
 constexpr uint64_t kCapacityPerFirstPurge = 100;
@@ -29,6 +31,12 @@ constexpr Duration kReclamationTimeout = 10s;
 
 uint64_t estimate_raw_bytes(const VolumeCatalog::Volume& volume) {
   return volume.durable.usage().stored_bytes() * kFragmentCount / kDataFragmentCount;
+}
+
+// The stored usage may be from before the volume's last writes.
+uint64_t estimate_freed_bytes(const VolumeCatalog::Volume& volume) {
+  const bool is_usage_known = volume.is_usage_reported || volume.get_record().journal() == 0;
+  return std::max(estimate_raw_bytes(volume), is_usage_known ? 0 : volume.get_record().size_bytes());
 }
 
 }  // namespace
@@ -80,6 +88,7 @@ void Trash::purge_entry(const VolumeCatalog::Volume& volume, PurgeCause cause) {
                             "trash_purged volume={} entry={} stored_bytes={} cause={}", volume.get_id(),
                             volume.get_record().name(), volume.durable.usage().stored_bytes(),
                             kCauseNames.at(std::to_underlying(cause)));
+  if (is_early) runtime_.count_event("trash.purged_for_space");
   catalog_.purge_volume(volume);
 }
 
@@ -104,6 +113,11 @@ void Trash::advance_clock(Duration elapsed) {
     if (get_remaining_retention(*oldest) > Duration()) break;
     runtime_.count_event("trash.entry_expired");
     purge_entry(*oldest, PurgeCause::kExpiry);
+  }
+  if (!sample_clock_ || clock_ - *sample_clock_ >= kTenantSampleInterval) {
+    BytesByTenant sample = sum_tenant_bytes();
+    tenant_samples_ = {sample_clock_ ? std::move(tenant_samples_.back()) : sample, sample};
+    sample_clock_ = clock_;
   }
   clock_ += elapsed;
   const Duration interval = std::min(kMaxTrashClockInterval, settings_.trash_retention / kTrashClockWritesPerRetention);
@@ -140,41 +154,80 @@ void Trash::relieve_shortage(const std::optional<Shortage>& shortage) {
   purge_for_space(purge_target_bytes_, shortage->cause);
 }
 
-void Trash::purge_for_space(uint64_t target_bytes, PurgeCause cause) {
+// A deletion changes no sum, because the trash counts too.
+Trash::BytesByTenant Trash::sum_tenant_bytes() const {
+  BytesByTenant sums;
+  for (const VolumeId id : catalog_.list_all_ids()) {
+    const VolumeCatalog::Volume& volume = *catalog_.find_volume(id);
+    sums[volume.durable.tenant()] += static_cast<int64_t>(volume.durable.usage().stored_bytes());
+  }
+  return sums;
+}
+
+std::optional<std::string> Trash::find_growing_tenant() const {
+  BytesByTenant growth = sum_tenant_bytes();
+  for (const auto& [tenant, size_bytes] : tenant_samples_.front()) growth[tenant] -= size_bytes;
+  const auto largest = std::ranges::max_element(growth, {}, &BytesByTenant::value_type::second);
+  return largest != growth.end() && largest->second > 0 ? std::optional(largest->first) : std::nullopt;
+}
+
+// For an entry without clones. An empty clone may be all that keeps a deleted snapshot or volume.
+bool Trash::may_free_space(const VolumeCatalog::Volume& volume) const {
+  if (estimate_freed_bytes(volume) > 0) return true;
+  const VolumeCatalog::Volume* parent = catalog_.find_volume(VolumeId{volume.durable.parent_volume()});
+  return parent != nullptr && (parent->is_deleted() ||
+                               std::ranges::any_of(parent->durable.snapshots(), [&](const stored::Snapshot& snapshot) {
+                                 return snapshot.is_deleted() &&
+                                        catalog_.get_clones(*parent, snapshot).contains(volume.get_id());
+                               }));
+}
+
+// For an entry with clones, whose last content and cloned snapshots stay. snapshot_bytes may include all of the latter.
+bool Trash::frees_snapshot_blocks(const VolumeCatalog::Volume& volume) const {
+  uint64_t cloned_bytes = 0;
+  bool has_other_snapshot = false;
+  for (const stored::Snapshot& snapshot : volume.durable.snapshots()) {
+    const bool is_cloned = !catalog_.get_clones(volume, snapshot).empty();
+    if (is_cloned) cloned_bytes += snapshot.live_bytes();
+    has_other_snapshot |= !is_cloned;
+  }
+  return has_other_snapshot && volume.durable.usage().snapshot_bytes() > cloned_bytes;
+}
+
+uint64_t Trash::purge_entries_without_clones(uint64_t target_bytes, const std::optional<std::string>& tenant,
+                                             PurgeCause cause) {
   const std::map<uint64_t, VolumeId>& trash = catalog_.get_trash();
-  const auto purge_volume = [&](const VolumeCatalog::Volume& volume) {
-    runtime_.count_event("trash.purged_for_space");
-    purge_entry(volume, cause);
-  };
   size_t purged_count = 0;
   uint64_t purged_bytes = 0;
   for (auto entry = trash.begin();
        entry != trash.end() && purged_bytes < target_bytes && purged_count < kMaxPurgesPerShortageStep;) {
     const auto [cursor, id] = *entry;
     const VolumeCatalog::Volume& volume = *catalog_.find_volume(id);
-    // The purge of a clone may have made its parent, which is in the trash too, the oldest entry without clones.
+    if ((tenant && volume.durable.tenant() != *tenant) || catalog_.has_clones(volume) || !may_free_space(volume)) {
+      ++entry;
+      continue;
+    }
+    // The purge of a clone may make its parent, which is in the trash too, the oldest entry without clones.
     const VolumeCatalog::Volume* parent = catalog_.find_volume(VolumeId{volume.durable.parent_volume()});
     const uint64_t parent_cursor = parent != nullptr && parent->is_in_trash() ? parent->durable.fence_cursor() : cursor;
-    if (!catalog_.has_clones(volume)) {
-      // The stored usage may be from before its last writes.
-      const bool is_usage_known = volume.is_usage_reported || volume.get_record().journal() == 0;
-      purged_bytes += std::max(estimate_raw_bytes(volume), is_usage_known ? 0 : volume.get_record().size_bytes());
-      ++purged_count;
-      purge_volume(volume);
-      entry = trash.lower_bound(std::min(cursor, parent_cursor));
-    } else {
-      ++entry;
-    }
+    purged_bytes += estimate_freed_bytes(volume);
+    ++purged_count;
+    purge_entry(volume, cause);
+    entry = trash.lower_bound(std::min(cursor, parent_cursor));
   }
-  if (purged_count > 0) return;
-  // Of an entry with clones, only its other snapshots are freed.
-  for (const auto& [cursor, id] : trash) {
+  return purged_bytes;
+}
+
+void Trash::purge_for_space(uint64_t target_bytes, PurgeCause cause) {
+  const size_t entry_count = catalog_.get_trash().size();
+  uint64_t purged_bytes = 0;
+  if (const auto tenant = cause == PurgeCause::kClusterFull ? find_growing_tenant() : std::nullopt)
+    purged_bytes = purge_entries_without_clones(target_bytes, tenant, cause);
+  if (purged_bytes < target_bytes) purge_entries_without_clones(target_bytes - purged_bytes, std::nullopt, cause);
+  if (catalog_.get_trash().size() < entry_count) return;
+  for (const auto& [cursor, id] : catalog_.get_trash()) {
     const VolumeCatalog::Volume& volume = *catalog_.find_volume(id);
-    const auto has_no_clones = [&](const stored::Snapshot& snapshot) {
-      return catalog_.get_clones(volume, snapshot).empty();
-    };
-    if (volume.durable.usage().snapshot_bytes() > 0 && std::ranges::any_of(volume.durable.snapshots(), has_no_clones))
-      return purge_volume(volume);
+    if (catalog_.has_clones(volume) && frees_snapshot_blocks(volume)) return purge_entry(volume, cause);
   }
 }
 

@@ -3,7 +3,8 @@
 // Invariants:
 // - Without a command or a shortage of space, an entry stays for at least trash_retention. Its age counts only the time
 //   for which a leader has served, so neither a wrong wall clock nor an outage shortens it.
-// - Entries are purged in the order of their deletion. A shortage skips those whose purge would free nothing.
+// - Entries are purged in the order of their deletion, but a shortage first takes those of the tenant that has grown
+//   most. It skips those whose purge is not known to free space.
 #pragma once
 
 #include "controller/volumes/volume_catalog.h"
@@ -44,6 +45,15 @@ class Trash {
   void relieve_shortage(const std::optional<Shortage>& shortage);
 
  private:
+  using BytesByTenant = std::map<std::string, int64_t>;
+
+  BytesByTenant sum_tenant_bytes() const;
+  std::optional<std::string> find_growing_tenant() const;
+  bool may_free_space(const VolumeCatalog::Volume& volume) const;
+  bool frees_snapshot_blocks(const VolumeCatalog::Volume& volume) const;
+  // Returns the estimated raw bytes. Without tenant, it takes the entries of all.
+  uint64_t purge_entries_without_clones(uint64_t target_bytes, const std::optional<std::string>& tenant,
+                                        PurgeCause cause);
   void purge_for_space(uint64_t target_bytes, PurgeCause cause);
 
   Runtime& runtime_;
@@ -52,6 +62,9 @@ class Trash {
   VolumeCatalog& catalog_;
   Duration clock_{};
   Duration stored_clock_{};
+  // The two latest samples of sum_tenant_bytes, the older one first.
+  std::array<BytesByTenant, 2> tenant_samples_;
+  std::optional<Duration> sample_clock_;
 
   // The state of the latest purge for space.
   TimePoint shortage_time_ = TimePoint::min();  // The latest tick with a shortage.

@@ -7,6 +7,8 @@
 namespace strew {
 namespace {
 
+constexpr Duration kSimulatedWriteTimeout = 8s;
+
 using Role = ClusterMember::Role;
 
 }  // namespace
@@ -34,7 +36,7 @@ NodeSettings make_small_node_settings() {
 
 GatewaySettings make_small_gateway_settings() {
   GatewaySettings settings;
-  settings.write_timeout = 8s;
+  settings.write_timeout = kSimulatedWriteTimeout;
   settings.volume.journal.max_length_bytes = 2 * kMiB;
   // Most takeovers then read on demand.
   settings.volume.journal.recovery_cache_bytes = 128 * kKiB;
@@ -65,6 +67,7 @@ ControllerSettings make_small_controller_settings() {
   settings.disk_grace_period = 6s;
   settings.machine_grace_period = 12s;
   settings.detached_volume_timeout = 3s;
+  settings.write_timeout = kSimulatedWriteTimeout;
   settings.placement.rebalance_delay = 1s;
   settings.placement.ranges_per_page = 16;
   settings.placement.min_log_range_count = 16;

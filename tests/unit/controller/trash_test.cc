@@ -32,6 +32,34 @@ class TrashApiTest : public ControllerTest {
   Result<nlohmann::json> delete_permanently(const std::string& name) {
     return call_api("DELETE", "/v1/volumes/" + name, {{"permanent", true}});
   }
+  uint32_t create_attached_volume(const ScriptedGateway& gateway, const std::string& name, const std::string& tenant) {
+    const nlohmann::json fields = {{"name", name}, {"size_bytes", kGiB}, {"tenant", tenant}};
+    const uint32_t id = call_api("POST", "/v1/volumes", fields).value().at("id");
+    EXPECT_TRUE(move_volume(gateway.journal.id(), id, 0, 0, gateway.journal.id()));
+    return id;
+  }
+  void delete_attached_volume(const std::string& name) {
+    ASSERT_TRUE(call_api("DELETE", "/v1/volumes/" + name, {{"force", true}}));
+  }
+  void report_stored_bytes(ScriptedGateway& gateway, uint32_t volume, uint64_t stored_bytes) {
+    wire::GatewayHeartbeatRequest::VolumeUsage& usage = *gateway.heartbeat.add_usages();
+    usage.set_volume(volume);
+    usage.set_stored_bytes(stored_bytes);
+    simulator.run_for(1s);
+  }
+  // For duration, the gateway finds the cluster full, and has a write that is wait_time old.
+  void report_waiting_write(ScriptedGateway& gateway, Duration wait_time, Duration duration) {
+    wire::GatewayHeartbeatRequest& heartbeat = gateway.heartbeat;
+    heartbeat.set_is_full(true);
+    heartbeat.set_has_all_clients(true);
+    heartbeat.set_client_report_number(heartbeat.client_report_number() + 1);
+    wire::VolumeClients& clients =
+        heartbeat.clients().empty() ? *heartbeat.add_clients() : *heartbeat.mutable_clients(0);
+    clients.set_volume(UINT16_MAX);
+    clients.set_connection_count(1);
+    clients.mutable_writes()->set_longest_wait_seconds(to_seconds(wait_time));
+    simulator.run_for(duration);
+  }
   std::vector<uint32_t> list_swept_runs() {
     const auto runs = call(kGetSweepRecords, {}).value().deleted_volume_runs();
     return {runs.begin(), runs.end()};
@@ -134,16 +162,40 @@ TEST_F(TrashApiTest, ShortageSparesAnEntryUntilItsLastCloneIsPurgedAndABriefOneP
   create_clone("image", "vm");
   create_volume("parent");
   create_clone("parent", "child");
-  for (const std::string name : {"image", "parent", "child"}) ASSERT_TRUE(call_api("DELETE", "/v1/volumes/" + name));
   ScriptedGateway& gateway = start_gateway("g0");
+  for (const uint32_t id : {1, 3}) {
+    ASSERT_TRUE(move_volume(gateway.journal.id(), id, 0, 0, gateway.journal.id()));
+    report_stored_bytes(gateway, id, kMiB);
+  }
+  for (const std::string name : {"image", "parent", "child"}) delete_attached_volume(name);
   for (int count = 0; count < 10; ++count) {
-    gateway.heartbeat.set_is_full(count % 2 == 0);
-    simulator.run_for(500ms);
+    report_waiting_write(gateway, count % 2 == 0 ? 10s : 0s, 500ms);
   }
   EXPECT_EQ(list_entries().size(), 3);
-  gateway.heartbeat.set_is_full(true);
-  simulator.run_for(30s);
+  report_waiting_write(gateway, 10s, 30s);
   EXPECT_THAT(list_entries(), ElementsAre("image~1"));
+}
+
+TEST_F(TrashApiTest, ShortagePurgesOnlyForAWriteThatHasUsedHalfOfItsTimeout) {
+  ScriptedGateway& gateway = start_gateway("g0");
+  create_and_delete("empty");
+  report_stored_bytes(gateway, create_attached_volume(gateway, "old", ""), kGiB);
+  delete_attached_volume("old");
+  report_waiting_write(gateway, 9s, 30s);
+  EXPECT_THAT(list_entries(), ElementsAre("empty~1", "old~2"));
+  report_waiting_write(gateway, 10s, 30s);
+  EXPECT_THAT(list_entries(), ElementsAre("empty~1"));
+}
+
+TEST_F(TrashApiTest, ShortageFirstTakesTheEntriesOfTheTenantThatGrows) {
+  ScriptedGateway& gateway = start_gateway("g0");
+  for (const std::string tenant : {"idle", "growing"}) {
+    ASSERT_TRUE(call_api("POST", "/v1/tenants", {{"name", tenant}}));
+    report_stored_bytes(gateway, create_attached_volume(gateway, tenant, tenant), 1024 * kGiB);
+    delete_attached_volume(tenant);
+  }
+  report_waiting_write(gateway, 10s, 3s);
+  EXPECT_THAT(list_entries(), ElementsAre("idle~1"));
 }
 
 TEST_F(TrashApiTest, DeletedSnapshotsFreeTheirNameAndTheirShareOfTheLimit) {
