@@ -12,7 +12,7 @@ from inspection import find_log_events
 from support import assert_refused
 
 ROLES = ["read", "volumes", "admin"]
-VOLUME_COLLECTIONS = {"volumes", "snapshots", "credentials", "attachments", "trash"}
+VOLUME_COLLECTIONS = {"volumes", "snapshots", "credentials", "attachments", "trash", "receives"}
 OTHER_TENANT_PATHS = {"/v1/ping", "/v1/gateways", "/v1/deleted-volumes", "/v1/tenants", "/v1/tenants/TENANT",
                       "/metrics/volumes"}
 
@@ -81,7 +81,7 @@ def test_every_route_answers_a_tenant_as_if_the_volumes_of_others_did_not_exist(
     for tenant in ("rival", "TENANT"):
         cluster.run_command("tenant", "create", tenant)
     for name in ("NAME", "ENTRY"):
-        cluster.run_command("volume", "create", name, "--size", MIB, "--tenant", owner)
+        cluster.run_command("volume", "create", name, "--size", MIB, *(["--tenant", owner] if owner else []))
     cluster.run_command("snapshot", "create", "NAME", "SNAPSHOT")
     cluster.run_command("volume", "delete", "ENTRY")
     assert send_all_requests() == expected_replies
