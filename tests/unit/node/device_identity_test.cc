@@ -1,6 +1,8 @@
 // A node writes to a device only once it knows that no other Disk, process or cluster owns it.
 //
 // A simulated disk has one path, so a copy stands for a second path to the same storage.
+#include <gtest/gtest-spi.h>
+
 #include "tests/unit/node/node_fixture.h"
 
 namespace strew {
@@ -92,6 +94,18 @@ TEST_F(DeviceIdentityTest, AddedDiskOfAnotherClusterIsRefusedUnchanged) {
   });
   add_device(kSecondPath);
   expect_refusal_without_write(kSecondPath, "another cluster");
+}
+
+// A row of docs/known-issues.md: the check of second_write_count is expected to fail.
+TEST_F(DeviceIdentityTest, DiskOfAnotherClusterInTheArgumentsIsRefusedUnchanged) {
+  update_second_superblock([](Superblock& superblock) {
+    ++superblock.uuid[0];
+    ++superblock.cluster_id[0];
+  });
+  settings.disk_paths.emplace_back(kSecondPath);
+  restart_node();
+  EXPECT_THAT(find_report(kSecondPath).failure(), testing::HasSubstr("cluster"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_write_count, 0), "second_write_count");
 }
 
 TEST_F(DeviceIdentityTest, AddedDiskThatAnotherMachineUsesIsRefusedUnchanged) {
