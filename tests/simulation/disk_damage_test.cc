@@ -215,6 +215,20 @@ TEST_F(ScrubDamageTest, FailedScrubsAreRepeatedByTheNextLeaderBeforeTheNextPass)
   EXPECT_TRUE(is_success(verify_chunks(cluster)));
 }
 
+// A range with a silent disk is not scrubbed at all.
+TEST_F(ScrubDamageTest, SkippedScrubsAreRepeatedByTheNextLeaderBeforeTheNextPass) {
+  write_chunks();
+  flip_bit_in_each_chunk();
+  ASSERT_TRUE(cluster.call_api("PATCH", "/v1/machines/node0", {{"is_in_maintenance", true}, {"force", true}}));
+  cluster.get_node(0).process.pause();
+  simulator.run_for(kScrubPeriod + 25s);
+  cluster.crash(cluster.find_leader());
+  cluster.start_all();
+  cluster.get_node(0).process.resume();
+  simulator.run_for(kScrubPeriod / 4);
+  EXPECT_TRUE(is_success(verify_chunks(cluster)));
+}
+
 // The controller hears every node, but half of the possible executors never reach the damaged disk.
 TEST_F(ScrubDamageTest, ScrubThatMissesAMemberMovesToAnotherExecutor) {
   write_chunks();
