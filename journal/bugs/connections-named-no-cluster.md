@@ -29,6 +29,8 @@ A probe identifies disks by UUID, because it is the one request whose reply is b
 **Cost.** One frame per connection, and an atomic load and a comparison of 16 bytes per message. A gateway that is moved to another cluster needs its `cluster-id` deleted.
 
 **What remains.** A process without an ID cannot be told apart: a release before cluster version 2, a blank node, a gateway at its first start, and the command line, which uses HTTP.
+A node whose devices are all absent counts as blank, and a foreign leader can bind it until its next start.
+A new cluster that gets the heartbeats of 5 foreign machines before its first map still takes them for a loss of etcd.
 Two clusters on one etcd are one cluster to their controllers.
 
-**Tests.** `ClusterIdentityTest`, `ForeignClusterTest` with the three cases above, and `test_cluster_identity.py`.
+**Tests.** `ClusterIdentityTest`, `ForeignClusterTest` with the three cases above and a restart of all nodes, and `test_cluster_identity.py`.

@@ -161,19 +161,23 @@ EncodedBatch encode_stored_batch(const BatchHeader& header, std::span<const Reco
   return encode_slices(header, stored_records, nullptr);
 }
 
+bool has_valid_slice_checksum(size_t index, Bytes slice) {
+  if (slice.size() < kPrefixBytes) return false;
+  const size_t header_bytes = boost::endian::load_little_u32(slice.data() + 4);
+  const Bytes content = slice.subspan(kPrefixBytes);
+  return header_bytes <= content.size() && boost::endian::load_little_u32(slice.data()) ==
+                                               compute_slice_checksum(compute_checksum(content.first(header_bytes)),
+                                                                      index, content.subspan(header_bytes));
+}
+
 Result<> BatchSlices::add_slice(JournalId journal, uint64_t sequence, size_t index, const Buffer& slice) {
   const auto make_corruption = [&](std::string_view cause) {
     return make_error(ErrorCode::kCorrupt, "slice {} of batch {} of journal {} {}", index, sequence, journal, cause);
   };
-  if (slice.size() < kPrefixBytes) return make_corruption("is too short");
+  if (!has_valid_slice_checksum(index, slice.span())) return make_corruption("fails its checksum");
   const size_t header_bytes = boost::endian::load_little_u32(slice.data() + 4);
-  if (header_bytes > slice.size() - kPrefixBytes) return make_corruption("is too short");
   const Bytes header = slice.span().subspan(kPrefixBytes, header_bytes);
   Buffer body = slice.slice(kPrefixBytes + header_bytes, slice.size() - kPrefixBytes - header_bytes);
-  if (boost::endian::load_little_u32(slice.data()) !=
-      compute_slice_checksum(compute_checksum(header), index, body.span())) {
-    return make_corruption("fails its checksum");
-  }
   wire::BatchHeader message;
   const bool is_parsed = parse_message(header, message);
   if (message.format_version() > kBatchFormatVersion) {

@@ -49,6 +49,9 @@ EncodedBatch encode_batch(BatchHeader header, std::span<const Record> records, c
 // For the header and the records that BatchSlices has returned. The result equals the writer's slices.
 EncodedBatch encode_stored_batch(const BatchHeader& header, std::span<const Record> stored_records);
 
+// Whether the slice is one that encode_batch has made for this index, in any format version.
+bool has_valid_slice_checksum(size_t index, Bytes slice);
+
 // The valid slices of one batch that have been found so far.
 class BatchSlices {
  public:

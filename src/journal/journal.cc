@@ -261,7 +261,8 @@ Task<> Journal::send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, s
   wire::AppendSliceRequest request;
   *request.mutable_target() = member.target;
   request.set_sequence(batch->sequence);
-  request.set_truncation(lanes_.get_truncation());
+  request.set_slice_index(index);
+  lanes_.copy_truncation_to(request);
   if (const auto& probe = batch->attempts[attempt_index].probe)
     *request.mutable_renewal() = prober_.make_renewal(*probe, index);
   // The whole batch stays in memory while any slice is outstanding.
@@ -280,6 +281,12 @@ Task<> Journal::send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, s
   } else {
     lanes_.report_failure(lane, index, reply.error().code);
     batch->attempt_ended.notify_all();
+    // A slice that is damaged in this process's memory can never be stored, and would block all later batches.
+    if (has_error(reply, ErrorCode::kCorrupt) &&
+        !has_valid_slice_checksum(index, flatten(batch->slices[index]).span())) {
+      services_.runtime.get_logger().error("journal_slice_damaged_in_memory cause={:?}", reply.error().message);
+      lanes_.fence();
+    }
   }
 }
 

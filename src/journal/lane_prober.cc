@@ -90,7 +90,7 @@ wire::RenewLeaseRequest LaneProber::make_renewal(const Probe& probe, size_t inde
   const Lane::Member& member = probe.lane->members[index];
   wire::RenewLeaseRequest request;
   *request.mutable_target() = member.target;
-  request.set_truncation(lanes_.get_truncation());
+  lanes_.copy_truncation_to(request);
   request.set_open_id(member.open_id);
   request.set_unsent_sequence(probe.lane->end_sequence);
   return request;

@@ -51,7 +51,7 @@ wire::UpdateLanesRequest LaneReplacer::plan_update() {
   wire::UpdateLanesRequest request;
   request.set_journal(std::to_underlying(lanes_.get_journal()));
   request.set_revision(revision_);
-  request.set_truncation(lanes_.get_truncation());
+  lanes_.copy_truncation_to(request);
   for (const LaneId id : retiring_) request.add_retired_lanes(std::to_underlying(id));
   plan_addition(request);
   return request;

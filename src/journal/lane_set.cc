@@ -6,6 +6,8 @@
 #include "protocol/journal_methods.h"
 #include "protocol/node_methods.h"
 
+#include "protocol/truncation.h"
+
 namespace strew {
 namespace {
 
@@ -125,6 +127,7 @@ void LaneSet::fence() {
 void LaneSet::set_truncation(uint64_t truncation) {
   STREW_CHECK(truncation >= truncation_);
   truncation_ = truncation;
+  truncation_checksum_ = compute_truncation_checksum(std::to_underlying(journal_), truncation);
 }
 
 uint64_t LaneSet::get_evacuation_target() const {

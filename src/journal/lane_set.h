@@ -60,6 +60,11 @@ class LaneSet {
 
   uint64_t get_truncation() const { return truncation_; }
   void set_truncation(uint64_t truncation);
+  // With the checksum that set_truncation has computed.
+  void copy_truncation_to(auto& request) const {
+    request.set_truncation(truncation_);
+    request.set_truncation_checksum(truncation_checksum_);
+  }
   // The truncation that would end the dependence on failed disks, or 0 if there is none or no better lane.
   uint64_t get_evacuation_target() const;
   // The member's disk has been opened again since the batches below end_sequence were sent.
@@ -85,6 +90,7 @@ class LaneSet {
   std::vector<std::shared_ptr<Lane>> lanes_;
   std::shared_ptr<Lane> active_;
   uint64_t truncation_ = 0;
+  uint32_t truncation_checksum_ = 0;
   uint64_t reopened_end_sequence_ = 0;
   TimePoint lease_expiry_ = services_.runtime.now();
   TimePoint write_quorum_time_ = services_.runtime.now();

@@ -1,1 +1,1 @@
-strew_add_library(node strew_chunk)
+strew_add_library(node strew_journal)

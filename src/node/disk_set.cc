@@ -42,6 +42,7 @@ Result<Disk::Admission> DiskSet::admit_disk(bool is_new_device, const Disk& disk
     return has_same_uuid(other) && (other->find_superblock() != nullptr || !other->has_io_failed());
   });
   if (holder != disks_.end()) RETURN_IF_ERROR(displace_disk(**holder, disk.get_path(), superblock));
+  record_disk_cluster(superblock);
   Disk::Admission admission{.is_new_device = is_new_device};
   for (const auto* disks : {&disks_, &retired_disks_}) {
     for (const auto& other : *disks | std::views::filter(has_same_uuid)) {
@@ -156,20 +157,16 @@ void DiskSet::start() {
   for (size_t index = 0; index < disks_.size(); ++index) disks_[index]->start(index);
 }
 
-std::set<std::string_view> DiskSet::list_cluster_ids() const {
-  std::set<std::string_view> ids;
-  for (const auto& disk : disks_) {
-    const Superblock* superblock = disk->find_superblock();
-    if (superblock != nullptr && superblock->cluster_id_size != 0) ids.insert(superblock->get_cluster_id());
-  }
-  return ids;
+// Until a leader's reply, the node names the cluster of its disks if they agree on one. It does so before they have
+// loaded, so that its heartbeats pass a leader of another cluster meanwhile.
+void DiskSet::record_disk_cluster(const Superblock& superblock) {
+  if (superblock.cluster_id_size == 0 || !cluster_id_.empty()) return;
+  disk_cluster_ids_.emplace(superblock.get_cluster_id());
+  settings_.rpc.identity->set_id(disk_cluster_ids_.size() == 1 ? *disk_cluster_ids_.begin() : "");
 }
 
 void DiskSet::handle_change(Disk& disk) {
   changed_.set();
-  if (const auto ids = list_cluster_ids(); !ids.empty() && cluster_id_.empty()) {
-    settings_.rpc.identity->set_id(ids.size() == 1 ? std::string(*ids.begin()) : "");
-  }
   if (disk.has_device_error() && disk.find_superblock() != nullptr && disk.get_reopen_count() < kMaxReopenCount) {
     reopenings_.spawn(reopen_disk(disk, std::string(to_string_view(disk.find_superblock()->uuid))));
   }

@@ -33,8 +33,8 @@ class DiskSet {
   // leader's state may be outdated, so a device with any other content stays closed.
   Task<> open_holder_device(std::string path, std::string uuid);
 
-  // The clusters that the superblocks name. Until a leader's reply, the node names theirs if they agree on one.
-  std::set<std::string_view> list_cluster_ids() const;
+  // The clusters that the superblocks have named before the first reply of a leader.
+  const std::set<std::string>& get_disk_cluster_ids() const { return disk_cluster_ids_; }
 
   // Its iterators are invalid after any suspension and after apply_membership. No Disk is ever destroyed.
   const std::vector<std::unique_ptr<Disk>>& get_disks() const { return disks_; }
@@ -50,6 +50,7 @@ class DiskSet {
   // Does nothing unless a disk has the path.
   void retire_disk(std::string path);
   void retire_if_unassigned(const std::string& path, const wire::NodeHeartbeatResponse& reply);
+  void record_disk_cluster(const Superblock& superblock);
   void handle_change(Disk& disk);
   Task<bool> has_superblock(std::string path, std::string uuid);
   Task<> reopen_disk(Disk& failed_disk, std::string uuid);
@@ -58,6 +59,7 @@ class DiskSet {
   const NodeSettings& settings_;
   std::shared_ptr<Semaphore> maintenance_lock_ = std::make_shared<Semaphore>(1);
   std::optional<std::map<std::string, uint64_t>> added_devices_;  // The request IDs of the last reply, by path.
+  std::set<std::string> disk_cluster_ids_;
   Event changed_;
   std::set<std::string> probed_paths_;  // Those that open_holder_device is reading.
   std::vector<std::unique_ptr<Disk>> disks_;

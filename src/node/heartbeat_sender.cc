@@ -76,8 +76,8 @@ Task<Result<>> HeartbeatSender::send_heartbeat() {
 // Until a controller has answered, each refusal makes the node try the next of the clusters that its disks name.
 std::string HeartbeatSender::choose_cluster_id() const {
   if (!cluster_id_.empty()) return cluster_id_;
-  const std::set<std::string_view> candidates = disks_.list_cluster_ids();
-  return candidates.empty() ? "" : std::string(*std::next(candidates.begin(), refusal_count_ % candidates.size()));
+  const std::set<std::string>& candidates = disks_.get_disk_cluster_ids();
+  return candidates.empty() ? "" : *std::next(candidates.begin(), refusal_count_ % candidates.size());
 }
 
 void HeartbeatSender::refuse_disks_of_other_clusters() {

@@ -1,9 +1,7 @@
-// A network that damages messages between all roles, on connections without TLS.
+// Bits that flip in the network, on connections without TLS, and in a gateway's memory.
 #include <gtest/gtest.h>
 
-#include "tests/simulation/assertions.h"
-#include "tests/simulation/harness/recovery_checks.h"
-#include "tests/simulation/test_seeds.h"
+#include "tests/simulation/session_fixture.h"
 
 namespace strew {
 namespace {
@@ -28,6 +26,31 @@ TEST(BitFlipTest, HistoryStaysLinearizableUnderFlippedBitsAndTakeovers) {
     EXPECT_GT(simulator.get_event_count(name), 10) << name;
   }
   EXPECT_EQ(simulator.get_event_count("loss.recorded"), 0);
+}
+
+TEST(BitFlipTest, BatchThatIsDamagedInTheGatewaysMemoryIsNotAcknowledgedAndBlocksNoLaterWrite) {
+  ClusterSettings settings{.machine_count = 12, .volume_count = 1};
+  settings.gateway.volume.journal.max_inline_data_bytes = kBlockBytes;
+  SessionCluster sessions(get_test_seed(), settings);
+  bool should_damage = false;
+  // All slices share the buffer that has the inline block.
+  sessions.simulator.get_network().set_connection_observer([&](const SimulatedHost& client, const SimulatedHost&) {
+    return [&, is_owner = client.name == "gateway0"](const BufferChain& data) {
+      for (const Buffer& piece : data) {
+        if (is_owner && piece.size() > kBlockBytes && std::exchange(should_damage, false)) piece.data()[kKiB] ^= 1;
+      }
+    };
+  });
+  ASSERT_TRUE(is_success(sessions.bring_up()));
+  ASSERT_TRUE(sessions.write_blocks(0, 0, 'a'));
+  should_damage = true;
+  const bool is_acknowledged = sessions.write_blocks(0, 0, 'b').has_value();
+  ASSERT_FALSE(should_damage);
+  ASSERT_TRUE(sessions.write_blocks(0, 1, 'c'));
+  sessions.crash_gateway(0);
+  EXPECT_EQ(sessions.read_block(1, 0), is_acknowledged ? 'b' : 'a');
+  EXPECT_EQ(sessions.read_block(1, 1), 'c');
+  EXPECT_GT(sessions.simulator.get_event_count("lanes.damaged_slice_refused"), 0);
 }
 
 }  // namespace

@@ -114,6 +114,20 @@ TEST_F(ForeignClusterTest, ForwardedSessionStaysWithItsVolumeWhenTheLeaderFails)
   EXPECT_EQ(call_foreign_api("GET", "/v1/gateways").value().size(), 1);
 }
 
+TEST_F(ForeignClusterTest, RestartedNodesPassAForeignLeaderAtTheirFirstAddress) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 512));
+  cluster.crash(cluster.get_member(ClusterMember::Role::kController, 0));
+  simulator.run_for(5s);
+  start_foreign_cluster(list_controller_addresses(cluster.get_settings()).front());
+  for (ClusterMember& node : cluster.list_members(ClusterMember::Role::kNode)) {
+    cluster.crash(node, /*is_power_loss=*/true);
+    cluster.start(node);
+  }
+  simulator.run_for(10s);
+  EXPECT_TRUE(write_blocks(0, 512, 'b'));
+  EXPECT_EQ(read_block(1, 0), 'a');
+}
+
 TEST_F(ForeignClusterTest, ForeignNodeWithTheAddressAndDiskIdOfADeadMachineDoesNotReplaceIt) {
   ASSERT_TRUE(write_blocks(0, 0, 'a', 512));
   start_foreign_cluster("foreign_controller:1");

@@ -9,6 +9,8 @@
 #include "protocol/journal_quorums.h"
 #include "protocol/volume_constants.h"
 
+#include "protocol/truncation.h"
+
 namespace strew {
 namespace {
 
@@ -157,6 +159,7 @@ Result<wire::JournalRecord> JournalTable::update_lanes(const wire::UpdateLanesRe
   ASSIGN_OR_RETURN(Journal * journal, get_open_journal(request.journal()));
   wire::JournalRecord& record = journal->record;
   if (request.revision() != record.revision()) return record;
+  RETURN_IF_ERROR(verify_truncation(request.journal(), request));
 
   bool has_changed = request.truncation() > record.truncation();
   record.set_truncation(std::max(record.truncation(), request.truncation()));

@@ -144,6 +144,7 @@ Task<> JournalRecovery::store_spare_slice(SpareWrite write) {
       make_lane_target(record_.id(), record_.lanes(static_cast<int>(write.lane_index)), write.member_index);
   request.set_sequence(write.slice.encode_key());
   request.set_is_spare(true);
+  request.set_slice_index(write.slice.index);
   // The disk is known, because it has answered.
   const std::string address = services_.view.find_disk(DiskId{request.target().disk()})->address();
   const auto reply = co_await services_.rpc.call(kAppendSlice, address, request,

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "journal/batch_format.h"
+#include "protocol/truncation.h"
 #include "runtime/thread.h"
 
 namespace strew {
@@ -158,6 +160,13 @@ Task<Result<>> LaneStore::append(const wire::AppendSliceRequest& request, Buffer
     co_return make_error(ErrorCode::kInvalidArgument, "the slice has {} bytes, which is not between 1 and {}",
                          slice.size(), kMaxSliceBytes);
   }
+  // The log's own checksums would make a damaged slice look intact until a takeover needs it.
+  if (request.has_slice_index() && !has_valid_slice_checksum(request.slice_index(), slice.span())) {
+    io_.get_runtime().count_event("lanes.damaged_slice_refused");
+    co_return make_error(ErrorCode::kCorrupt, "slice {} of batch {} of journal {} fails its checksum",
+                         request.slice_index(), request.sequence(), request.target().journal());
+  }
+  CO_RETURN_IF_ERROR(verify_truncation(request.target().journal(), request));
   CO_ASSIGN_OR_RETURN(const uint64_t ticket, enqueue_slice(request, std::move(slice)));
   CO_RETURN_IF_ERROR(co_await log_.flush(ticket));
   const SliceKey key{LaneId{request.target().lane()}, request.sequence()};
@@ -199,6 +208,7 @@ Task<Result<>> LaneStore::sync_truncation(LaneId id) {
 }
 
 Result<wire::RenewLeaseResponse> LaneStore::renew_lease(const wire::RenewLeaseRequest& request) {
+  RETURN_IF_ERROR(verify_truncation(request.target().journal(), request));
   const MutexLock lock(mutex_);
   ASSIGN_OR_RETURN(Lane * lane, admit_to_lane(request.target(), request.truncation()));
   if (io_.get_scheduler().is_hung()) return make_error(ErrorCode::kBusy, "the device is hung");

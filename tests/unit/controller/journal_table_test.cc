@@ -1,6 +1,7 @@
 #include "protocol/conversions.h"
 #include "protocol/journal_methods.h"
 #include "protocol/membership_methods.h"
+#include "protocol/truncation.h"
 #include "protocol/volume_methods.h"
 #include "tests/unit/controller/test_cluster.h"
 
@@ -103,6 +104,18 @@ TEST_F(JournalTableTest, OpenNeedsEightUpMachinesAndIsIdempotent) {
   for (const int index : {1, 2}) restart_node(nodes[index]);  // A new leader needs 8 holders of the control state.
   restart_controllers();
   EXPECT_EQ(call(kOpenJournal, request).value().SerializeAsString(), record.SerializeAsString());
+}
+
+TEST_F(JournalTableTest, TruncationThatFailsItsChecksumIsNotRecorded) {
+  const wire::JournalRecord& journal = start_gateway("g0").journal;
+  wire::UpdateLanesRequest request;
+  request.set_journal(journal.id());
+  request.set_revision(journal.revision());
+  request.set_truncation(34);
+  request.set_truncation_checksum(compute_truncation_checksum(journal.id(), 2));
+  EXPECT_TRUE(has_error(call(kUpdateLanes, request), ErrorCode::kCorrupt));
+  request.set_truncation(2);
+  EXPECT_EQ(call(kUpdateLanes, request).value().truncation(), 2);
 }
 
 TEST_F(JournalTableTest, RepeatedLaneUpdateAppliesOnce) {

@@ -1,5 +1,7 @@
 #include <numeric>
 
+#include "journal/batch_format.h"
+#include "protocol/truncation.h"
 #include "tests/unit/node/node_fixture.h"
 
 namespace strew {
@@ -30,6 +32,40 @@ TEST_F(LaneTest, RecoveryReturnsUnorderedAndRepeatedSlicesInOrder) {
   const RecoveredLane lane = recover_lane(1).value();
   EXPECT_TRUE(lane.is_complete);
   EXPECT_THAT(lane.slices, ElementsAre(Key(2), Key(4), Key(7)));
+}
+
+TEST_F(LaneTest, SliceWithAFlippedBitOrAnotherIndexIsRefused) {
+  const Record record{.type = RecordType::kData, .blocks = {0, 1}, .payload = Buffer::allocate_zeroed(kBlockBytes)};
+  const EncodedBatch slices = encode_stored_batch({.journal = JournalId{101}, .sequence = 1}, std::span(&record, 1));
+  const Buffer slice = flatten(slices[3]);
+  auto request = make_lane_request<wire::AppendSliceRequest>(1);
+  request.set_sequence(1);
+  const auto append = [&](const Buffer& payload) { return client_process.run(send(kAppendSlice, request, {payload})); };
+  request.set_slice_index(4);
+  EXPECT_TRUE(has_error(append(slice), ErrorCode::kCorrupt));
+  request.set_slice_index(3);
+  for (size_t offset = 0; offset < slice.size(); ++offset) {
+    const Buffer damaged = Buffer::copy_from(slice.span());
+    damaged.data()[offset] ^= 1U << (offset % 8);
+    ASSERT_TRUE(has_error(append(damaged), ErrorCode::kCorrupt)) << offset;
+  }
+  EXPECT_TRUE(append(slice));
+}
+
+TEST_F(LaneTest, TruncationThatFailsItsChecksumDropsNoSlice) {
+  for (const uint64_t sequence : {1, 2}) ASSERT_TRUE(append_slice(1, sequence));
+  auto append = make_lane_request<wire::AppendSliceRequest>(1);
+  append.set_sequence(3);
+  append.set_truncation(34);
+  append.set_truncation_checksum(compute_truncation_checksum(101, 2));
+  EXPECT_TRUE(has_error(client_process.run(send(kAppendSlice, append, {make_slice(1, 3, 600)})), ErrorCode::kCorrupt));
+  auto renewal = make_lane_request<wire::RenewLeaseRequest>(1);
+  renewal.set_truncation(34);
+  renewal.set_truncation_checksum(append.truncation_checksum());
+  EXPECT_TRUE(has_error(call(kRenewLease, renewal), ErrorCode::kCorrupt));
+  renewal.set_truncation(2);
+  EXPECT_TRUE(call(kRenewLease, renewal));
+  EXPECT_THAT(recover_lane(1).value().slices, ElementsAre(Key(2)));
 }
 
 TEST_F(LaneTest, ConcurrentAppendsOfSeveralLanesShareDeviceWrites) {
