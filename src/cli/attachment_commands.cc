@@ -43,7 +43,7 @@ Result<> detach_nvme_host(const Config& config, const AttachmentOptions& options
 Result<> list_nvme_hosts(const Config& config, const AttachmentOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(const Json reply, ApiClient(config).call_for_volume("GET", "attachments", options.volume_name));
   print_rows(format, get_field(reply, "attachments"),
-             {"host_nqn", "subsystem_nqn", "portals", "unauthenticated_address"});
+             {"host_nqn", "subsystem_nqn", "portals", "unauthenticated_address", "users"});
   return {};
 }
 

@@ -5,24 +5,34 @@ Each call can be repeated: an object that already has the name is that of an ear
 
 import contextlib
 import math
+import socket
 from collections.abc import Iterator
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
-from cinder import exception, interface
+from cinder import exception, interface, objects
 from cinder.common import constants
+from cinder.context import get_admin_context
 from cinder.objects import Snapshot, Volume, VolumeType
 from cinder.volume import configuration, driver, volume_types, volume_utils
 from oslo_config import cfg
+from oslo_log import log
 
 from strew_cinder.api_client import ApiClient, ApiError, JsonObject
+from strew_cinder.attachment_users import DEFAULT_USER, AttachmentUsers, HostUser, get_host_user
+
+LOG = log.getLogger(__name__)
 
 GIB = 1 << 30
 DATA_SHARE = 8 / 12  # Of the raw space.
 # Strew's limits, by the QoS keys that Cinder's front end has for the same purpose.
 LIMIT_FIELDS = {"total_iops_sec": "iops_limit", "total_bytes_sec": "bandwidth_limit_bytes"}
+# The lowest and the highest value that the API accepts.
+LIMIT_RANGES = {"iops_limit": (10, 10_000_000), "bandwidth_limit_bytes": (1 << 20, 1 << 40)}
+# The provider_location of a record whose manage has not succeeded, followed by the name of its source.
+MANAGE_SOURCE_PREFIX = "manage-source:"
 
 OPTIONS = [
     cfg.ListOpt("strew_api_urls", default=[], help="The URLs of all controllers, such as https://10.0.0.1:7701."),
@@ -67,7 +77,9 @@ def compute_limits(volume_type_id: str | None, size_gib: int) -> JsonObject:
     for key, field in LIMIT_FIELDS.items():
         scaled_limit = max(parse_spec(f"{key}_per_gb") * size_gib, parse_spec(f"{key}_per_gb_min"))
         candidates = (parse_spec(key), parse_spec(f"{key}_max") if scaled_limit else 0, scaled_limit)
-        limits[field] = min(filter(None, candidates), default=None)
+        limit = min(filter(None, candidates), default=None)
+        minimum, maximum = LIMIT_RANGES[field]
+        limits[field] = limit and min(max(limit, minimum), maximum)
     return limits
 
 
@@ -76,15 +88,27 @@ def compute_size_gib(description: JsonObject) -> int:
 
 
 def make_portal(address: str) -> list[str]:
+    """Resolves a host name, because os-brick finds a path by the numeric address in sysfs."""
     host, _, port = address.rpartition(":")
-    return [host.strip("[]"), port, "tcp"]
+    return [str(socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_STREAM)[0][4][0]), port, "tcp"]
+
+
+def find_volume_records(**filters: str) -> list[Volume]:
+    return list(objects.VolumeList.get_all(get_admin_context(), filters=filters))
+
+
+def is_name_managed(name: str) -> bool:
+    """After a migration, a record's volume has the name of its _name_id."""
+    volume_id = volume_utils.extract_id_from_volume_name(name)
+    return bool(volume_id and (volume_utils.check_already_managed_volume(volume_id)
+                               or find_volume_records(_name_id=volume_id)))
 
 
 @interface.volumedriver
 class StrewDriver(driver.VolumeDriver):
     """Thin volumes on a Strew cluster, attached over NVMe/TCP."""
 
-    VERSION = "1.0.0"
+    VERSION = "1.1.0"
     SUPPORTS_ACTIVE_ACTIVE = True  # It keeps no state.
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
@@ -127,7 +151,7 @@ class StrewDriver(driver.VolumeDriver):
                     return dict(self._send_request("GET", object_path))
             raise
 
-    def _create_volume(self, volume: Volume, size_gib: int, path: str, **fields: int) -> None:
+    def _create_volume(self, volume: Volume, size_gib: int, path: str, **fields: int | str) -> None:
         limits = compute_limits(volume.volume_type_id, size_gib)
         created = self._create_object(path, {"name": volume.name, **fields}, make_path("volumes", volume.name))
         expected = {"size_bytes": size_gib * GIB, **limits}
@@ -176,6 +200,10 @@ class StrewDriver(driver.VolumeDriver):
         self._create_volume(volume, volume.size, make_path("volumes", src_vref.name, "clones"))
 
     def delete_volume(self, volume: Volume) -> None:
+        if (volume.provider_location or "").startswith(MANAGE_SOURCE_PREFIX):
+            self._restore_source_name(volume)  # Cinder has never owned that volume.
+            return
+        self._remove_orphaned_users(volume)
         try:
             with ignore_status(HTTPStatus.NOT_FOUND):
                 self._send_request("DELETE", make_path("volumes", volume.name))
@@ -207,29 +235,54 @@ class StrewDriver(driver.VolumeDriver):
         return False  # A rollback is atomic.
 
     def revert_to_snapshot(self, context: object, volume: Volume, snapshot: Snapshot) -> None:
+        self._remove_orphaned_users(volume)
         self._send_request("POST", make_path("snapshots", volume.name, snapshot.name, "rollback"))
 
     def _fetch_existing_volume(self, volume: Volume, existing_ref: JsonObject) -> JsonObject:
         if "source-name" not in existing_ref:
             raise exception.ManageExistingInvalidReference(existing_ref=existing_ref, reason="it has no source-name")
-        for name in (volume.name, existing_ref["source-name"]):  # An earlier attempt may have renamed it.
+        source_name = str(existing_ref["source-name"])
+        failed_records = find_volume_records(provider_location=MANAGE_SOURCE_PREFIX + source_name,
+                                             status="error_managing")
+        # An earlier attempt, or a manage that has failed, may have renamed it.
+        for name in (volume.name, source_name, *(record.name for record in failed_records)):
             with ignore_status(HTTPStatus.NOT_FOUND):
                 existing = dict(self._send_request("GET", make_path("volumes", name)))
-                volume_id = volume_utils.extract_id_from_volume_name(existing["name"])
-                if name != volume.name and volume_id and volume_utils.check_already_managed_volume(volume_id):
+                if name == source_name and existing["name"] != volume.name and is_name_managed(existing["name"]):
                     raise exception.ManageExistingAlreadyManaged(volume_ref=name)
                 return existing
         raise exception.ManageExistingInvalidReference(existing_ref=existing_ref, reason="no volume has that name")
 
+    def _restore_source_name(self, volume: Volume) -> None:
+        source_name = volume.provider_location.removeprefix(MANAGE_SOURCE_PREFIX)
+        try:
+            with ignore_status(HTTPStatus.NOT_FOUND):
+                self._send_request("POST", make_path("volumes", volume.name, "rename"),
+                                   {"name": source_name, "expected_name": volume.name})
+        except RequestError as error:
+            if error.status not in (HTTPStatus.BAD_REQUEST, HTTPStatus.CONFLICT):
+                raise
+            LOG.warning("The volume %s cannot get its name %s back: %s", volume.name, source_name, error)
+
     def manage_existing_get_size(self, volume: Volume, existing_ref: JsonObject) -> int:
         return compute_size_gib(self._fetch_existing_volume(volume, existing_ref))
 
-    def manage_existing(self, volume: Volume, existing_ref: JsonObject) -> None:
+    def manage_existing(self, volume: Volume, existing_ref: JsonObject) -> JsonObject:
         existing = self._fetch_existing_volume(volume, existing_ref)
-        self._create_volume(volume, compute_size_gib(existing), make_path("volumes", existing["export_name"], "rename"))
+        # A rename can commit although it fails, so the record must name the source first.
+        volume.provider_location = MANAGE_SOURCE_PREFIX + str(existing_ref["source-name"])
+        volume.save()
+        try:
+            self._create_volume(volume, compute_size_gib(existing),
+                                make_path("volumes", existing["export_name"], "rename"), expected_name=existing["name"])
+        except RequestError:
+            with contextlib.suppress(RequestError):  # The deletion of the record tries again.
+                self._restore_source_name(volume)
+            raise
+        return {"provider_location": None}
 
     def unmanage(self, volume: Volume) -> None:
-        """The volume stays as it is."""
+        self._remove_orphaned_users(volume)
 
     def create_export(self, context: object, volume: Volume, connector: JsonObject) -> None:
         """An attachment is all that a host needs."""
@@ -245,28 +298,61 @@ class StrewDriver(driver.VolumeDriver):
             if not connector.get(key):
                 raise exception.InvalidConnectorException(missing=key)
 
+    def _fetch_users(self, volume: Volume) -> AttachmentUsers:
+        attachments = []
+        with ignore_status(HTTPStatus.NOT_FOUND):
+            attachments = self._send_request("GET", make_path("attachments", volume.name))["attachments"]
+        return AttachmentUsers(volume.id, attachments)
+
+    def _remove_host_users(self, volume: Volume, host_nqn: str, users: set[HostUser]) -> bool:
+        """Removes those of `users` that are of `host_nqn`. Returns whether that host is still attached."""
+        body = {"host_nqn": host_nqn, "users": sorted(entry.user for entry in users if entry.host_nqn == host_nqn)}
+        with ignore_status(HTTPStatus.NOT_FOUND):
+            reply = self._send_request("DELETE", make_path("attachments", volume.name), body)
+            return any(attachment["host_nqn"] == host_nqn for attachment in reply["attachments"])
+        return False
+
+    def _remove_users(self, volume: Volume, users: set[HostUser]) -> None:
+        for host_nqn in sorted({entry.host_nqn for entry in users}):
+            self._remove_host_users(volume, host_nqn, users)
+
+    def _remove_orphaned_users(self, volume: Volume) -> None:
+        self._remove_users(volume, self._fetch_users(volume).find_orphaned_users())
+
     def initialize_connection(self, volume: Volume, connector: JsonObject) -> JsonObject:
         self.validate_connector(connector)
         self._apply_limits(volume, volume.volume_type_id)  # The QoS of its type may have changed.
-        body = {"host_nqn": connector["nqn"]}
+        users = self._fetch_users(volume)
+        self._remove_users(volume, users.find_stale_users())
+        host_user = users.assign_user(connector)
+        body = {"host_nqn": host_user.host_nqn}
+        if host_user.user != DEFAULT_USER:
+            body["user"] = host_user.user
         if not self.configuration.strew_authenticate_hosts:
             body["unauthenticated_address"] = connector["ip"]
-        attachment = self._send_request("POST", make_path("attachments", volume.name), body)
+        try:
+            attachment = self._send_request("POST", make_path("attachments", volume.name), body)
+            portals = [make_portal(address) for address in attachment["portals"]]
+        except (RequestError, socket.gaierror):
+            # The attach may have committed, and Cinder does not terminate a connection that has failed.
+            with contextlib.suppress(RequestError):
+                self._remove_users(volume, {host_user} - users.cluster_users)
+            raise
         # The host's secret is left out. Tenants can read this reply, and can name any host in a connector.
         return {"driver_volume_type": constants.NVMEOF_VARIANT_2,
                 "data": {"target_nqn": attachment["subsystem_nqn"], "vol_uuid": attachment["uuid"],
-                         "portals": [make_portal(address) for address in attachment["portals"]], "discard": True}}
+                         "portals": portals, "discard": True}}
 
     def terminate_connection(self, volume: Volume, connector: JsonObject | None, **options: Any) -> bool:
-        """Without a connector it detaches all hosts. Returns whether another attachment still needs the connection."""
-        body: JsonObject = {"all": True}
-        if connector:
-            if not connector.get("nqn"):
-                return False  # Such a connector was never attached.
-            if sum((attachment.connector or {}).get("nqn") == connector["nqn"]
-                   for attachment in volume.volume_attachment) > 1:
-                return True
-            body = {"host_nqn": connector["nqn"]}
-        with ignore_status(HTTPStatus.NOT_FOUND):
-            self._send_request("DELETE", make_path("attachments", volume.name), body)
-        return False
+        """Without a connector it detaches all hosts. Returns whether another user still needs the connection."""
+        if not connector:
+            with ignore_status(HTTPStatus.NOT_FOUND):
+                self._send_request("DELETE", make_path("attachments", volume.name), {"all": True})
+            return False
+        if not connector.get("nqn"):
+            return False  # Such a connector was never attached.
+        host_nqn = get_host_user(connector).host_nqn
+        users = self._fetch_users(volume).find_terminated_users(connector, bool(options.get("force")))
+        self._remove_users(volume, {entry for entry in users if entry.host_nqn != host_nqn})
+        # Also without users, because an earlier attempt may have removed them without the owner's confirmation.
+        return self._remove_host_users(volume, host_nqn, users)

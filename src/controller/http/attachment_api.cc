@@ -14,6 +14,39 @@ namespace {
 
 using Portals = google::protobuf::RepeatedPtrField<std::string>;
 
+constexpr size_t kMaxUserBytes = 64;
+
+Result<std::string> parse_user(const Json& value) {
+  const std::string user = value.is_string() ? value.get<std::string>() : "";
+  if (user.empty() || user.size() > kMaxUserBytes || !std::ranges::all_of(user, absl::ascii_isgraph)) {
+    return make_error(ErrorCode::kInvalidArgument, "a user must be 1 to {} printable ASCII characters without spaces",
+                      kMaxUserBytes);
+  }
+  return user;
+}
+
+// An older leader would drop the users from the record.
+Result<std::string> get_user_field(const ControlState& state, const Json& body) {
+  if (!body.contains("user")) return kDefaultAttachmentUser;
+  if (state.registry.get_active_version() < kSecondClusterVersion) {
+    return make_error(ErrorCode::kConflict, "the field user needs cluster version {}: run `strew upgrade finalize`",
+                      kSecondClusterVersion);
+  }
+  return parse_user(body.at("user"));
+}
+
+Result<std::optional<AttachmentUsers>> get_users_field(const Json& body) {
+  if (!body.contains("users")) return std::nullopt;
+  if (!body.at("users").is_array() || !body.contains("host_nqn"))
+    return make_error(ErrorCode::kInvalidArgument, "users must be a list, and needs host_nqn");
+  AttachmentUsers users;
+  for (const Json& value : body.at("users")) {
+    ASSIGN_OR_RETURN(std::string user, parse_user(value));
+    users.insert(std::move(user));
+  }
+  return users;
+}
+
 // The content of /etc/nvme/hostnqn ends with a newline.
 Result<std::string> get_host_field(const Json& body) {
   if (!body.value("host_nqn", Json()).is_string())
@@ -100,13 +133,19 @@ Result<> attach_host(ControlState& state, const VolumeCatalog::Volume& volume, c
   ASSIGN_OR_RETURN(*attachment.mutable_host_nqn(), get_host_field(body));
   ASSIGN_OR_RETURN(*attachment.mutable_unauthenticated_address(), get_address_field(body));
   ASSIGN_OR_RETURN(*attachment.mutable_portals(), get_requested_portals(state, body));
+  ASSIGN_OR_RETURN(const std::string user, get_user_field(state, body));
+  set_attachment_users(attachment, {user});
   if (const wire::HostAttachment* existing = find_attached_host(record, attachment.host_nqn())) {
     // A tenant must not get the secret that the host has for other volumes.
     const bool may_know_secret =
         command.get_caller_tenant().empty() || existing->secret_tenant() == command.get_caller_tenant();
     if (may_know_secret && existing->unauthenticated_address() == attachment.unauthenticated_address() &&
         (attachment.portals().empty() || std::ranges::equal(attachment.portals(), existing->portals()))) {
-      if (existing->secret_key_id() != attachment.secret_key_id()) state.credentials.renew_secrets(volume, attachment);
+      const bool has_new_secrets = existing->secret_key_id() != attachment.secret_key_id();
+      if (AttachmentUsers users = get_attachment_users(*existing); users.insert(user).second) {
+        RETURN_IF_ERROR(state.credentials.change_users(volume, attachment.host_nqn(), users));
+      }
+      if (has_new_secrets) state.credentials.renew_secrets(volume, attachment);
       return {};
     }
     return make_error(ErrorCode::kConflict, "host {} is attached to volume {} with other options: detach it first",
@@ -118,11 +157,21 @@ Result<> attach_host(ControlState& state, const VolumeCatalog::Volume& volume, c
   return state.credentials.attach_host(volume, std::move(attachment));
 }
 
+Result<> remove_users(ControlState& state, const VolumeCatalog::Volume& volume, const std::string& host_nqn,
+                      const AttachmentUsers& removed_users) {
+  const wire::HostAttachment* attachment = find_attached_host(volume.get_record(), host_nqn);
+  if (attachment == nullptr) return {};
+  AttachmentUsers users = get_attachment_users(*attachment);
+  if (std::erase_if(users, [&](const std::string& user) { return removed_users.contains(user); }) == 0) return {};
+  return state.credentials.change_users(volume, host_nqn, users);
+}
+
 Json describe_attachment(const wire::VolumeRecord& record, const wire::HostAttachment& attachment) {
   return {{"host_nqn", attachment.host_nqn()},
           {"subsystem_nqn", format_subsystem_nqn({record.id(), attachment.id()})},
           {"uuid", format_uuid(get_volume_uuid(record.export_name()))},
           {"portals", attachment.portals()},
+          {"users", get_attachment_users(attachment)},
           {"unauthenticated_address", attachment.unauthenticated_address()}};
 }
 
@@ -190,8 +239,10 @@ Task<Result<Json>> handle_detach_request(ControlState& state, Command& command) 
   if (all != true) {
     CO_ASSIGN_OR_RETURN(host_nqn, get_host_field(body));
   }
+  CO_ASSIGN_OR_RETURN(const std::optional<AttachmentUsers> users, get_users_field(body));
   CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
   const auto detach_hosts = [&]() -> Result<> {
+    if (users && host_nqn) return remove_users(state, *volume, *host_nqn, *users);
     state.credentials.detach_hosts(*volume, host_nqn);
     return {};
   };

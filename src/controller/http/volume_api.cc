@@ -199,6 +199,12 @@ Task<Result<Json>> handle_rename_request(ControlState& state, Command& command) 
   CO_ASSIGN_OR_RETURN(const std::string new_name, get_name_field(command.get_body()));
   const auto rename_volume = [&]() -> Result<> {
     ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
+    const std::string& name = volume->get_record().name();
+    const Json expected_name = command.get_body().value("expected_name", Json(name));
+    if (!expected_name.is_string()) return make_error(ErrorCode::kInvalidArgument, "expected_name must be a string");
+    if (expected_name != name && new_name != name) {
+      return make_error(ErrorCode::kConflict, "the volume's name is {}, which is not expected_name", name);
+    }
     return state.catalog.rename_volume(*volume, new_name);
   };
   CO_RETURN_IF_ERROR(co_await apply_with_name(state, command, new_name, rename_volume));

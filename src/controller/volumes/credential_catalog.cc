@@ -58,6 +58,35 @@ void CredentialCatalog::renew_secrets(const VolumeCatalog::Volume& volume, const
   });
 }
 
+AttachmentUsers get_attachment_users(const wire::HostAttachment& attachment) {
+  if (attachment.users().empty()) return {kDefaultAttachmentUser};
+  return {attachment.users().begin(), attachment.users().end()};
+}
+
+void set_attachment_users(wire::HostAttachment& attachment, const AttachmentUsers& users) {
+  STREW_CHECK(!users.empty());
+  attachment.clear_users();
+  if (users != AttachmentUsers{kDefaultAttachmentUser}) attachment.mutable_users()->Add(users.begin(), users.end());
+}
+
+Result<> CredentialCatalog::change_users(const VolumeCatalog::Volume& volume, const std::string& host_nqn,
+                                         const AttachmentUsers& users) {
+  if (users.size() > kMaxAttachmentUserCount) {
+    return make_error(ErrorCode::kConflict, "the attachment of host {} to volume {} has the maximum of {} users",
+                      host_nqn, volume.get_record().name(), kMaxAttachmentUserCount);
+  }
+  if (users.empty()) {
+    detach_hosts(volume, host_nqn);
+    return {};
+  }
+  catalog_.change_volume(volume.get_id(), [&](stored::Volume& durable) {
+    for (wire::HostAttachment& attachment : *durable.mutable_record()->mutable_host_attachments()) {
+      if (attachment.host_nqn() == host_nqn) set_attachment_users(attachment, users);
+    }
+  });
+  return {};
+}
+
 void CredentialCatalog::detach_hosts(const VolumeCatalog::Volume& volume, const std::optional<std::string>& host_nqn) {
   const auto is_detached = [&](const wire::HostAttachment& attachment) {
     return !host_nqn || attachment.host_nqn() == *host_nqn;

@@ -2,12 +2,22 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "controller/volumes/volume_catalog.h"
 
 namespace strew {
 
 inline constexpr int kMaxCredentialsPerVolume = 16;
+inline constexpr size_t kMaxAttachmentUserCount = 128;
+// The user of an attach request that names none.
+inline constexpr char kDefaultAttachmentUser[] = "default";
+
+using AttachmentUsers = std::set<std::string>;
+
+// The result is never empty.
+AttachmentUsers get_attachment_users(const wire::HostAttachment& attachment);
+void set_attachment_users(wire::HostAttachment& attachment, const AttachmentUsers& users);
 
 class CredentialCatalog {
  public:
@@ -21,6 +31,8 @@ class CredentialCatalog {
   Result<> attach_host(const VolumeCatalog::Volume& volume, wire::HostAttachment attachment);
   // Copies the secret_key_id of renewed to the attachment of its host.
   void renew_secrets(const VolumeCatalog::Volume& volume, const wire::HostAttachment& renewed);
+  // Replaces the users of the attachment of host_nqn. An empty set detaches the host.
+  Result<> change_users(const VolumeCatalog::Volume& volume, const std::string& host_nqn, const AttachmentUsers& users);
   // Removes the attachment of one host, if it has one, or without host_nqn all of them.
   void detach_hosts(const VolumeCatalog::Volume& volume, const std::optional<std::string>& host_nqn);
 

@@ -66,14 +66,17 @@ class CinderApi:
         assert status < 300, reply
         return reply
 
-    def wait_for_status(self, kind, identifier, expected_status="available"):
+    def wait_for_final_status(self, kind, identifier):
         def get_final_status():
             code, reply = self.try_request("GET", f"/{kind}s/{identifier}")
             status = "deleted" if code == 404 else reply[kind]["status"]
             return (status.startswith("error") or not status.endswith("ing")) and status
 
-        wait_until(get_final_status, f"{kind} {identifier} is {expected_status}", 300)
-        assert get_final_status() == expected_status
+        wait_until(get_final_status, f"{kind} {identifier} has a final status", 300)
+        return get_final_status()
+
+    def wait_for_status(self, kind, identifier, expected_status="available"):
+        assert self.wait_for_final_status(kind, identifier) == expected_status
         return identifier
 
     def create_object(self, kind, expected_status="available", **fields):
@@ -164,19 +167,50 @@ class ReplyLosingProxy(LoopbackServer):
         super().__init__(ProxyHandler)
 
 
-class ProxyHandler(JsonHandler):
-    def do_GET(self):
-        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+class ForwardingHandler(JsonHandler):
+    def forward_request(self, body):
         with contextlib.closing(http.client.HTTPConnection(self.server.address, timeout=60)) as connection:
             connection.request(self.command, self.path, body, {"Authorization": self.headers["Authorization"]})
             response = connection.getresponse()
-            reply = response.read()
+            return response.status, response.read()
+
+
+class ProxyHandler(ForwardingHandler):
+    def do_GET(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        status, reply = self.forward_request(body)
         request = (self.command, self.path, body)
-        if self.command != "GET" and response.status != 503:
+        if self.command != "GET" and status != 503:
             is_repetition = self.server.pending_request == request
             self.server.pending_request = None if is_repetition else request
             if not is_repetition:
                 return self.server.lost_requests.append(request)
-        self.send_reply(response.status, reply)
+        self.send_reply(status, reply)
+
+    do_POST = do_PATCH = do_DELETE = do_GET
+
+
+class FaultInjectingProxy(LoopbackServer):
+    """Passes requests to a controller. on_request and on_reply get the method and the path, and may block.
+
+    If either returns true, the proxy answers with 503.
+    """
+
+    def __init__(self, cluster):
+        self.address = cluster.cluster_settings["api_addresses"][0]
+        self.clear_faults()
+        super().__init__(FaultInjectingHandler)
+
+    def clear_faults(self):
+        self.on_request = self.on_reply = lambda method, path: False
+
+
+class FaultInjectingHandler(ForwardingHandler):
+    def do_GET(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        if self.server.on_request(self.command, self.path):
+            return self.send_reply(503, b"")
+        status, reply = self.forward_request(body)
+        self.send_reply(503 if self.server.on_reply(self.command, self.path) else status, reply)
 
     do_POST = do_PATCH = do_DELETE = do_GET
