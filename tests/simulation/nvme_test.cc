@@ -172,6 +172,64 @@ TEST_F(NvmeTest, IsolatedGatewayReportsItsPathInaccessibleUntilItCanServeAgain) 
   EXPECT_EQ(wait_for_status(start_write(path, 'b')), nvme::Status::kSuccess);
 }
 
+class NvmeResizeTest : public NvmeTest {
+ protected:
+  static constexpr uint64_t kNewSizeBytes = kGiB;
+
+  void resize_volume() { ASSERT_TRUE(run_command("PATCH", "/v1/volumes/volume0", {{"size_bytes", kNewSizeBytes}})); }
+  nvme::Reply identify_namespace(const HostPath& path) {
+    const nvme::Command command{.opcode = std::to_underlying(nvme::AdminOpcode::kIdentify),
+                                .namespace_id = nvme::kNamespaceId,
+                                .data_bytes = nvme::kPageBytes};
+    return host.run(path->admin_queue->run_command(command)).value();
+  }
+  // The outcome is that of an event request.
+  Outcome request_resize_event(const HostPath& path) {
+    const Outcome outcome = std::make_shared<Outcome::element_type>();
+    host.spawn([=]() -> Task<> {
+      const nvme::Command configuration{.opcode = std::to_underlying(nvme::AdminOpcode::kSetFeatures),
+                                        .dword10 = 0x0b,
+                                        .dword11 = nvme::kResizeEventBit};
+      const nvme::Command request{.opcode = std::to_underlying(nvme::AdminOpcode::kRequestEvent)};
+      EXPECT_TRUE(co_await path->admin_queue->run_command(configuration));
+      *outcome = co_await path->admin_queue->run_command(request);
+    });
+    return outcome;
+  }
+};
+
+TEST_F(NvmeResizeTest, IsolatedGatewayWithholdsTheSizeAndRequestsAScanAfterwards) {
+  const HostPath path = connect_path(1).value();
+  const Outcome resize_event = request_resize_event(path);
+  resize_volume();
+  ASSERT_EQ(wait_for_status(resize_event), nvme::Status::kSuccess);
+  for (ClusterMember& member : cluster.get_members()) {
+    if (&member.process != &get_gateway(1)) simulator.get_network().partition(get_gateway(1), member.process);
+  }
+  EXPECT_EQ(identify_namespace(path).status, nvme::Status::kPathError);
+  const Outcome rescan_event = request_resize_event(path);
+  simulator.run_for(20s);
+  EXPECT_FALSE(rescan_event->has_value());
+  heal_network();
+  EXPECT_EQ(wait_for_status(rescan_event), nvme::Status::kSuccess);
+  const nvme::Reply reply = identify_namespace(path);
+  ASSERT_EQ(reply.status, nvme::Status::kSuccess);
+  EXPECT_EQ(load_structure<nvme::Uint64>(flatten(reply.data).span()).value(), kNewSizeBytes / kSectorBytes);
+}
+
+TEST_F(NvmeResizeTest, StandbyPathHasTheSizeWhenTheResizeSucceeds) {
+  const HostPath path = connect_path(1).value();
+  simulator.run_for(10s);
+  const Outcome event = request_resize_event(path);
+  resize_volume();
+  // The gateway then cannot learn the size from the poll of its idle routes.
+  for (ClusterMember& member : cluster.get_members()) {
+    if (&member.process != &get_gateway(1)) simulator.get_network().partition(get_gateway(1), member.process);
+  }
+  EXPECT_EQ(wait_for_status(event, 2s), nvme::Status::kSuccess);
+  heal_network();
+}
+
 TEST_F(NvmeTest, WriteWithoutAQuorumGetsAPathErrorBeforeTheHostsTimeout) {
   ASSERT_TRUE(run_command("PATCH", "/v1/volumes/volume0", {{"waits_without_limit", true}}));
   const HostPath path = connect_path(0).value();

@@ -153,8 +153,7 @@ Task<Result<Json>> handle_volume_change(ControlState& state, Command& command) {
   CO_RETURN_IF_ERROR(command.apply([&] { return change_volume(state, command.get_body(), volume->get_record()); }));
   Json description = describe_volume(state, *volume);
   CO_RETURN_IF_ERROR(co_await confirm_record(state, command.get_volume_id()));
-  if (parse_limits(command.get_body(), {}).value_or(std::nullopt))
-    co_await announce_limits(state, command.get_volume_id());
+  co_await announce_limits(state, command.get_volume_id());
   co_return description;
 }
 

@@ -30,7 +30,8 @@ HostController::HostController(Runtime& runtime, std::unique_ptr<Subsystem> subs
       is_optimized_(is_optimized),
       keep_alive_timeout_(keep_alive_timeout),
       announced_size_bytes_(subsystem_->get_size_bytes()),
-      path_probe_(runtime) {}
+      path_probe_(runtime),
+      size_probe_(runtime) {}
 
 // Time counts in intervals that this thread has run, so that its own pause expires no host.
 Task<> HostController::run_timers() {
@@ -162,11 +163,23 @@ Reply HostController::read_log_page(const Command& command) {
 
 Task<Reply> HostController::identify(Command command) {
   if (command.data_bytes != kPageBytes) co_return {Status::kInvalidDataLength};
-  // The host applies this size to all paths, and another one may have reported a larger one.
+  // The host applies this size to all paths, and another one may have reported a larger one. After a path error, Linux
+  // keeps the size that it has.
   if (IdentifyStructure{static_cast<uint8_t>(command.dword10)} == IdentifyStructure::kNamespace) {
-    co_await subsystem_->refresh_size();
+    if (!co_await subsystem_->refresh_size()) {
+      runtime_.count_event("nvme.size_withheld");
+      if (size_probe_.get_task_count() == 0) size_probe_.spawn(probe_size());
+      co_return {Status::kPathError};
+    }
   }
   co_return make_identify_reply(command, describe_state());
+}
+
+// Linux does not repeat a failed scan, and uses no path whose size is outdated. So it needs another notice.
+Task<> HostController::probe_size() {
+  co_await sleep_for(kPathProbeInterval);
+  while (!co_await subsystem_->refresh_size()) co_await sleep_for(kPathProbeInterval);
+  announced_size_bytes_ = 0;
 }
 
 Task<Reply> HostController::wait_for_event() {

@@ -43,6 +43,7 @@ class HostController {
   Task<Reply> identify(Command command);
   Task<Reply> wait_for_event();
   Task<> probe_path();
+  Task<> probe_size();
 
   Runtime& runtime_;
   std::unique_ptr<Subsystem> subsystem_;
@@ -59,6 +60,7 @@ class HostController {
   Condition event_check_due_;
   std::array<Event*, kMaxIoQueueCount> io_queues_{};
   TaskScope path_probe_;
+  TaskScope size_probe_;
 };
 
 }  // namespace strew::nvme
