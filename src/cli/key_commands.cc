@@ -97,6 +97,20 @@ Result<> replace_keys(const Config& config, const KeySet& keys, std::string_view
   return {};
 }
 
+Result<> check_nvme_hosts(const Json& status) {
+  if (const auto nqns = list_texts(get_field(status, "nvme_hosts_with_previous_secrets")); !nqns.empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "NVMe host {} is connected with a secret from the previous key, and would lose its disks at its "
+                      "next reconnect: write the new one to /sys/class/nvme/*/dhchap_secret, as in docs/nvme.md",
+                      join_first_names(nqns));
+  }
+  if (const auto names = list_texts(get_field(status, "silent_nvme_gateways")); !names.empty()) {
+    return make_error(ErrorCode::kConflict, "gateway {} has not reported the secrets of its NVMe hosts: try again",
+                      join_first_names(names));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> add_cluster_key(const Config& config, OutputFormat format) {
@@ -134,6 +148,7 @@ Result<> retire_cluster_key(const Config& config, bool force, OutputFormat forma
                         "attach` and install its secrets",
                         join_first_names(names));
     }
+    RETURN_IF_ERROR(check_nvme_hosts(status));
     RETURN_IF_ERROR(check_etcd_accepts(config, keys.active));
   }
   return replace_keys(config, {keys.active}, "back it up", format);
@@ -149,6 +164,9 @@ Result<> show_key_status(const Config& config, OutputFormat format) {
   print_rows(format, processes, {"role", "active_key", "other_key", "count", "names"});
   if (const auto names = list_texts(get_field(status, "volumes_with_previous_credentials")); !names.empty()) {
     fmt::print("\nVolumes with credentials from the previous key: {}\n", join_first_names(names));
+  }
+  if (const auto nqns = list_texts(get_field(status, "nvme_hosts_with_previous_secrets")); !nqns.empty()) {
+    fmt::print("\nNVMe hosts that are connected with the previous key: {}\n", join_first_names(nqns));
   }
   if (get_field(status, "gateway_keys").empty()) return {};
   fmt::print("\n");

@@ -110,6 +110,8 @@ Gateway::Gateway(Runtime& runtime, GatewaySettings settings, const ChunkStoreWra
   add_gateway_handlers(components_->server, components_->owner, components_->router);
   components_->server.add_handler(kCheckCredentials,
                                   std::bind_front(&VolumeAccess::confirm_revocation, &components_->access));
+  components_->server.add_handler(kListOutdatedHosts,
+                                  std::bind_front(&nvme::NvmeServer::list_outdated_hosts, &components_->nvme));
   components_->nbd.get_acceptor().set_refusal_observer(std::bind_front(&IoMeter::record_refusal, &components_->meter));
 }
 

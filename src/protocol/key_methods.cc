@@ -2,6 +2,7 @@
 
 #include "protocol/gateway_methods.h"
 #include "protocol/journal_methods.h"
+#include "protocol/nvme_methods.h"
 #include "protocol/membership_methods.h"
 #include "protocol/node_methods.h"
 #include "protocol/view_methods.h"
@@ -58,6 +59,7 @@ bool may_gateway_serve(uint16_t method_number) {
     case kHoldWrites.number:
     case kFlattenVolume.number:
     case kCheckCredentials.number:
+    case kListOutdatedHosts.number:
       return true;
     default:
       return false;

@@ -137,8 +137,14 @@ class Queue:
         command = make_command(FABRICS, len(data), (queue_id << 16, 127, keep_alive_ms), 1, is_in_capsule)
         return self.run_command(command, data)[0]
 
-    def exchange_chap_messages(self, message):
+    def send_chap_message(self, message):
         self.run_command(make_command(FABRICS, len(message), (0xe9010100, len(message)), 5, True), message)
+
+    def reject_controller(self):
+        self.send_chap_message(struct.pack("<BB2xHBB", 0, 0xf0, 9, 1, 1))
+
+    def exchange_chap_messages(self, message):
+        self.send_chap_message(message)
         reply = self.run_command(make_command(FABRICS, 256, (0xe9010100, 256), 6))[1]
         if reply[:2] == b"\x00\xf1":
             raise AuthenticationFailure(reply[7])

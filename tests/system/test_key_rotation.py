@@ -149,13 +149,37 @@ def test_nvme_secrets_of_both_keys_work_until_the_old_key_is_retired(cluster):
     assert_refused(cluster, "volume vm1 has credentials from the previous key", "key", "retire")
     new_attachment = raw_nvme.attach_host(cluster, "vm1")
     with raw_nvme.Path(old_attachment) as old_path, raw_nvme.Path(new_attachment) as new_path:
-        wait_for_keys(cluster, cluster.query_object("key", "retire"))
+        assert_refused(cluster, f"NVMe host {raw_nvme.HOST_NQN} is connected", "key", "retire")
+        wait_for_keys(cluster, cluster.query_object("key", "retire", "--force"))
         old_path.write(0, b"a" * BLOCK_BYTES)
         assert new_path.read(0, BLOCK_BYTES) == b"a" * BLOCK_BYTES
     with raw_nvme.Path(new_attachment) as path:
         assert path.read(0, BLOCK_BYTES) == b"a" * BLOCK_BYTES
     with pytest.raises(raw_nvme.AuthenticationFailure):
         raw_nvme.Path(old_attachment)
+
+
+def test_key_is_retired_once_a_connected_nvme_host_has_replaced_both_secrets(start_cluster):
+    cluster = start_cluster(settings=["gateway.threads=2"])
+    names = [f"vm{index}" for index in range(4)]
+    for name in names:
+        cluster.create_volume(name, MIB)
+    with contextlib.ExitStack() as stack:
+        paths = [stack.enter_context(raw_nvme.Path(raw_nvme.attach_host(cluster, name))) for name in names]
+        for step in ("add", "activate"):
+            wait_for_keys(cluster, cluster.query_object("key", step))
+        attachments = [raw_nvme.attach_host(cluster, name) for name in names]
+        for path, attachment in zip(paths, attachments):
+            # The host has only its own new secret, so it rejects the gateway's response.
+            path.admin.authenticate(attachment)
+            path.admin.reject_controller()
+            path.write(0, b"a" * BLOCK_BYTES)
+            assert_refused(cluster, "is connected with a secret from the previous key", "key", "retire")
+        for path, attachment in zip(paths, attachments):
+            assert cluster.query_object("key", "status")["nvme_hosts_with_previous_secrets"] == [raw_nvme.HOST_NQN]
+            path.admin.authenticate(attachment)
+        wait_for_keys(cluster, cluster.query_object("key", "retire"))
+        assert paths[0].read(0, BLOCK_BYTES) == b"a" * BLOCK_BYTES
 
 
 def test_unrelated_key_file_is_ignored_by_running_processes(cluster):

@@ -104,6 +104,23 @@ def test_attachment_can_be_repeated_and_blocks_deletion_and_rollback(start_clust
     assert not any(attachment["dhchap_secret"] in path.read_text() for path in cluster.directory.glob("logs/*"))
 
 
+def test_attachment_ends_with_its_last_user(cluster):
+    cluster.create_volume("vm", MIB)
+    attachment = attach_host(cluster, "vm")
+    for user in ("first", "second", "second"):
+        reply = cluster.api.post("/v1/attachments/vm", {"host_nqn": HOST_NQN, "user": user})
+        assert reply["subsystem_nqn"] == attachment["subsystem_nqn"]
+    assert reply["users"] == ["default", "first", "second"]
+    with Path(attachment) as path:
+        for users in ([], ["default", "unknown"], ["first"], ["first"]):
+            cluster.api.delete("/v1/attachments/vm", {"host_nqn": HOST_NQN, "users": users})
+            path.write(0, NEW_BLOCK)
+        cluster.restart_processes(list(cluster.get_pids("controller")))
+        assert cluster.query_list("volume", "attachments", "vm")[0]["users"] == ["second"]
+        cluster.api.delete("/v1/attachments/vm", {"host_nqn": HOST_NQN, "users": ["second"]})
+    assert list_attached_hosts(cluster) == [] and get_failure_status(Path, attachment) == raw_nvme.INVALID_HOST
+
+
 def test_host_without_its_secret_or_attachment_gets_nothing(cluster):
     for name in ("vm", "foreign", "open"):
         cluster.create_volume(name, 16 * MIB)

@@ -1,6 +1,8 @@
 #include "controller/http/key_api.h"
 
+#include "controller/http/gateway_calls.h"
 #include "controller/http/process_list.h"
+#include "protocol/nvme_methods.h"
 #include "protocol/volume_credential.h"
 
 namespace strew::api {
@@ -37,6 +39,36 @@ Json list_outdated_credentials(const ControlState& state, const KeySet& keys) {
   return names;
 }
 
+struct OutdatedHosts {
+  std::set<std::string> host_nqns;
+  std::set<std::string> silent_gateway_names;
+};
+
+// Linux reconnects with the secret that its controller has, whatever secret an attach has returned since.
+Task<OutdatedHosts> fetch_outdated_hosts(ControlState& state, KeySet keys) {
+  OutdatedHosts hosts;
+  if (!keys.other || keys.is_other_next || state.registry.get_active_version() < kSecondClusterVersion) co_return hosts;
+  wire::ListOutdatedHostsRequest request;
+  request.set_active_key_id(compute_key_id(keys.active));
+  const auto query_thread = [&](std::string gateway_name, std::string address) -> Task<> {
+    const auto reply = co_await state.rpc.call(kListOutdatedHosts, address, request, {.timeout = kOwnerCallTimeout});
+    if (reply) {
+      hosts.host_nqns.insert(reply->body.host_nqns().begin(), reply->body.host_nqns().end());
+    } else {
+      hosts.silent_gateway_names.insert(gateway_name);
+    }
+  };
+  TaskScope calls(state.runtime);
+  for (const auto& [id, journal] : state.journals.get_journals()) {
+    const std::string name = journal.record.gateway_name().substr(0, journal.record.gateway_name().find('/'));
+    const auto gateway = state.journals.get_gateways().find(name);
+    if (journal.is_open() && gateway != state.journals.get_gateways().end() && !gateway->second.nvme_address().empty())
+      calls.spawn(query_thread(name, journal.record.address()));
+  }
+  co_await calls.join();
+  co_return hosts;
+}
+
 Json describe_gateway_key(const stored::GatewayKey& key) {
   return {{"name", key.name()},
           {"id", format_key_id(key.id())},
@@ -52,6 +84,7 @@ Task<Result<Json>> handle_key_query(ControlState& state) {
   for (const std::string& address : silent_addresses) processes.push_back({"controller", address});
   std::ranges::move(list_nodes_and_gateways(state), std::back_inserter(processes));
   const KeySet keys = state.settings.cluster_key.get_keys();
+  const OutdatedHosts hosts = co_await fetch_outdated_hosts(state, keys);
   std::map<std::array<std::string, 3>, std::set<std::string>> names_by_group;
   for (const ReportedProcess& process : processes) {
     names_by_group[{process.role, describe_key(keys, process.keys, 0), describe_key(keys, process.keys, 1)}].insert(
@@ -71,6 +104,8 @@ Task<Result<Json>> handle_key_query(ControlState& state) {
   co_return Json{{"active_key", format_key_id(compute_key_id(keys.active))},
                  {"processes", groups},
                  {"volumes_with_previous_credentials", list_outdated_credentials(state, keys)},
+                 {"nvme_hosts_with_previous_secrets", hosts.host_nqns},
+                 {"silent_nvme_gateways", hosts.silent_gateway_names},
                  {"gateway_keys", gateway_keys}};
 }
 

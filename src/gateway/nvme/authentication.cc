@@ -38,6 +38,11 @@ void Authenticator::accept_message(Bytes message) {
   if (prefix.get_type() != ChapMessageType::kHostFailure) {
     return fail_transaction(Explanation::kMessage, "a message is out of order");
   }
+  if (is_authenticated_ && !challenge_) {
+    // Linux authenticates after each write of one of its two secrets, and keeps its connections after a failure.
+    key_id_ = 0;
+    return;
+  }
   fail_transaction(Explanation::kFailed, "the host has rejected the controller");
   output_ = {};
 }
@@ -84,6 +89,7 @@ void Authenticator::accept_reply(Bytes message) {
   });
   if (key == keys.end()) return fail_transaction(Explanation::kFailed, "the secret is wrong");
   is_authenticated_ = true;
+  key_id_ = compute_key_id(*key);
   ChapMessage success{.prefix = {std::to_underlying(ChapMessageType::kControllerSuccess), 0, transaction_id_}};
   if (reply.selector != 0) {
     reply.value = load_structure<Secret>(message.subspan(sizeof(reply)));

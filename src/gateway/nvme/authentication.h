@@ -80,6 +80,8 @@ class Authenticator {
 
   // True from the host's first correct response on, unless a later transaction fails.
   bool is_authenticated() const { return is_authenticated_; }
+  // The cluster key of the host's secrets in its last transaction, or 0 if it has rejected the controller.
+  uint32_t get_key_id() const { return key_id_; }
   // Why the authentication has failed, or empty. A failure is final.
   std::string_view get_failure() const { return failure_; }
   bool has_output() const { return !output_.empty(); }
@@ -106,6 +108,7 @@ class Authenticator {
   std::optional<ChapMessage> challenge_;  // Each gets one reply.
   Buffer output_;
   bool is_authenticated_ = false;
+  uint32_t key_id_ = 0;
   std::string_view failure_;
 };
 

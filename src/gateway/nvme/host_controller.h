@@ -17,6 +17,9 @@ class HostController {
   uint16_t get_id() const { return id_; }
   bool is_enabled() const { return (configuration_ & kEnableBit) != 0; }
   void record_command() { has_recent_command_ = true; }
+  // That of the admin queue's authenticator. It is empty unless the host has authenticated.
+  std::optional<uint32_t> get_key_id() const { return key_id_; }
+  void set_key_id(uint32_t key_id) { key_id_ = key_id; }
 
   // Property Get, Property Set, or an admin command. An event request returns when there is an event.
   Task<Reply> execute_command(Command command);
@@ -51,6 +54,7 @@ class HostController {
   bool is_optimized_;
   Duration keep_alive_timeout_;
   bool has_recent_command_ = false;
+  std::optional<uint32_t> key_id_;
   uint32_t configuration_ = 0;
   uint32_t event_configuration_ = 0;
   bool has_event_request_ = false;

@@ -295,6 +295,7 @@ Reply QueueConnection::exchange_authentication(const Command& command, const Buf
     return {Status::kInvalidDataLength};
   if (command.is_fabrics(FabricsType::kSendAuthentication)) {
     authenticator_->accept_message(data.span());
+    if (queue_id_ == 0 && authenticator_->is_authenticated()) controller_->set_key_id(authenticator_->get_key_id());
     return {};
   }
   const Buffer message = authenticator_->take_output();

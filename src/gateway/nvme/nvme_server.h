@@ -8,6 +8,7 @@
 #include "gateway/nvme/host_controller.h"
 #include "gateway/nvme/nvme_settings.h"
 #include "gateway/nvme/pdu_stream.h"
+#include "protocol/nvme_methods.h"
 
 namespace strew::nvme {
 
@@ -44,6 +45,8 @@ class NvmeServer {
   Result<> listen(const std::string& address);
   // Serves a connection that was accepted elsewhere.
   void serve_connection(std::unique_ptr<Socket> socket, std::optional<PendingConnect> connect = {});
+  Task<Result<Message<wire::ListOutdatedHostsResponse>>> list_outdated_hosts(
+      Message<wire::ListOutdatedHostsRequest> request);
 
  private:
   Task<> run_connection(std::optional<PendingConnect> connect, std::unique_ptr<Socket> socket,
