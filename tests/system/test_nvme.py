@@ -7,6 +7,7 @@ import pytest
 
 from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
 from tests.system import raw_nvme
+from tests.system.cluster_control import call_api
 from tests.system.raw_nvme import (COMMAND, HOST_DATA, HOST_NQN, READ, WRITE, AuthenticationFailure, CommandFailure,
                                    Path, Queue, attach_host, make_command, make_io_command)
 from tests.system.support import assert_refused, connect_nbd
@@ -23,6 +24,10 @@ def get_failure_status(function, *arguments, **options):
 
 def list_attached_hosts(cluster):
     return [entry["host_nqn"] for entry in cluster.query_list("volume", "attachments", "vm")]
+
+
+def remove_users(cluster, users):
+    assert call_api(cluster, "DELETE", "/v1/attachments/vm", {"host_nqn": HOST_NQN, "users": users})[0] == 200
 
 
 @pytest.mark.parametrize("thread_count", [1, 3])
@@ -113,11 +118,11 @@ def test_attachment_ends_with_its_last_user(cluster):
     assert reply["users"] == ["default", "first", "second"]
     with Path(attachment) as path:
         for users in ([], ["default", "unknown"], ["first"], ["first"]):
-            cluster.api.delete("/v1/attachments/vm", {"host_nqn": HOST_NQN, "users": users})
+            remove_users(cluster, users)
             path.write(0, NEW_BLOCK)
         cluster.restart_processes(list(cluster.get_pids("controller")))
         assert cluster.query_list("volume", "attachments", "vm")[0]["users"] == ["second"]
-        cluster.api.delete("/v1/attachments/vm", {"host_nqn": HOST_NQN, "users": ["second"]})
+        remove_users(cluster, ["second"])
     assert list_attached_hosts(cluster) == [] and get_failure_status(Path, attachment) == raw_nvme.INVALID_HOST
 
 
