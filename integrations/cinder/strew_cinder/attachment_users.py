@@ -6,7 +6,7 @@ a random user, which the driver writes to the connector that Cinder then stores 
 
 Invariants:
 - A user that a record has referenced once, and that none references now, is stale.
-- A user that no record has referenced is that of a temporary connection, or of a call that is in progress or has failed.
+- A user that no record has referenced is that of a temporary connection, or of an unfinished or failed call.
 """
 
 import hashlib
