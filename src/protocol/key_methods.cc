@@ -2,9 +2,9 @@
 
 #include "protocol/gateway_methods.h"
 #include "protocol/journal_methods.h"
-#include "protocol/nvme_methods.h"
 #include "protocol/membership_methods.h"
 #include "protocol/node_methods.h"
+#include "protocol/nvme_methods.h"
 #include "protocol/view_methods.h"
 #include "protocol/volume_methods.h"
 

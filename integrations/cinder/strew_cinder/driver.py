@@ -90,7 +90,7 @@ def compute_size_gib(description: JsonObject) -> int:
 def make_portal(address: str) -> list[str]:
     """Resolves a host name, because os-brick finds a path by the numeric address in sysfs."""
     host, _, port = address.rpartition(":")
-    return [str(socket.getaddrinfo(host.strip("[]"), port, type=socket.SOCK_STREAM)[0][4][0]), port, "tcp"]
+    return [str(socket.getaddrinfo(host.strip("[]"), port)[0][4][0]), port, "tcp"]
 
 
 def find_volume_records(**filters: str) -> list[Volume]:

@@ -14,8 +14,8 @@ namespace strew::api {
 // Succeeds when no gateway can answer from an earlier record of the volume. Until then it returns kBusy, and the HTTP
 // server repeats the command. Returns kNotFound if the volume is deleted. See ForwardRequest for awaits_revoked_writes.
 Task<Result<>> confirm_record(ControlState& state, VolumeId id, bool awaits_revoked_writes = false);
-// Sends the limits and the size to the gateways that forward to the owner. One that misses them learns them from its next
-// reply, or from the poll of its idle routes.
+// Sends the limits and the size to the gateways that forward to the owner. One that misses them learns them from its
+// next reply, or from the poll of its idle routes.
 Task<> announce_limits(ControlState& state, VolumeId id);
 
 // False while the rename or deletion of the name's previous volume is unconfirmed.
