@@ -214,7 +214,7 @@ TEST_F(NvmeResizeTest, IsolatedGatewayWithholdsTheSizeAndRequestsAScanAfterwards
   EXPECT_EQ(wait_for_status(rescan_event), nvme::Status::kSuccess);
   const nvme::Reply reply = identify_namespace(path);
   ASSERT_EQ(reply.status, nvme::Status::kSuccess);
-  EXPECT_EQ(load_structure<nvme::Uint64>(flatten(reply.data).span()).value(), kNewSizeBytes / kSectorBytes);
+  EXPECT_EQ(load_structure<nvme::Uint64>(flatten(reply.data).span()).value(), kNewSizeBytes / nvme::kSectorBytes);
 }
 
 TEST_F(NvmeResizeTest, StandbyPathHasTheSizeWhenTheResizeSucceeds) {

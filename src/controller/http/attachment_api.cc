@@ -17,7 +17,7 @@ using Portals = google::protobuf::RepeatedPtrField<std::string>;
 constexpr size_t kMaxUserBytes = 64;
 
 Result<std::string> parse_user(const Json& value) {
-  const std::string user = value.is_string() ? value.get<std::string>() : "";
+  std::string user = value.is_string() ? value.get<std::string>() : "";
   if (user.empty() || user.size() > kMaxUserBytes || !std::ranges::all_of(user, absl::ascii_isgraph)) {
     return make_error(ErrorCode::kInvalidArgument, "a user must be 1 to {} printable ASCII characters without spaces",
                       kMaxUserBytes);
