@@ -275,9 +275,11 @@ class StrewDriver(driver.VolumeDriver):
         try:
             self._create_volume(volume, compute_size_gib(existing),
                                 make_path("volumes", existing["export_name"], "rename"), expected_name=existing["name"])
-        except RequestError:
-            with contextlib.suppress(RequestError):  # The deletion of the record tries again.
-                self._restore_source_name(volume)
+        except RequestError as error:
+            # In an outage the undo would only wait as long again. The deletion of the record also makes it.
+            if error.status != HTTPStatus.SERVICE_UNAVAILABLE:
+                with contextlib.suppress(RequestError):
+                    self._restore_source_name(volume)
             raise
         return {"provider_location": None}
 
