@@ -9,17 +9,24 @@ using testing::Bool;
 // The client of a deferred write, which sends the content after a delay.
 class DelayedSource final : public WriteSource {
  public:
-  DelayedSource(WriteContent content, Duration delay) : content_(std::move(content)), delay_(delay) {}
+  DelayedSource(WriteContent content, Duration delay, bool is_advancing = false)
+      : content_(std::move(content)), delay_(delay), is_advancing_(is_advancing) {}
 
   Task<Result<WriteContent>> receive_write() override {
-    co_await sleep_for(delay_);
+    Executor& executor = co_await get_executor();
+    for (const TimePoint end_time = executor.now() + delay_; executor.now() < end_time;) {
+      co_await sleep_for(100ms);
+      if (is_advancing_) progress_time_ = executor.now();
+    }
     co_return content_;
   }
-  TimePoint get_progress_time() const override { return TimePoint::min(); }
+  TimePoint get_progress_time() const override { return progress_time_; }
 
  private:
   WriteContent content_;
   Duration delay_;
+  bool is_advancing_;
+  TimePoint progress_time_ = TimePoint::min();
 };
 
 // gateway0 owns the volume, and keeps it because its session reads regularly.
@@ -115,6 +122,19 @@ TEST_F(WriteOrderTest, ForwardedReadsInQueuesThatAdvanceOutlastTheirTimeout) {
   EXPECT_GT(simulator.get_time() - start_time, GatewaySettings().read_timeout);
 }
 
+// The owner has credit for one of them at a time.
+TEST_F(WriteOrderTest, ForwardedReadsThatAreStuckTimeOutTogether) {
+  constexpr uint64_t kReadBytes = 24 * kMiB;
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 128));
+  Session& forwarded = add_session(1);
+  crash_nodes({0, 1, 2, 3, 4});
+  std::vector<Task<Result<BufferChain>>> reads;
+  std::generate_n(std::back_inserter(reads), 4, [&] { return forwarded.read(0, kReadBytes); });
+  const Duration start_time = simulator.get_time();
+  for (const Result<BufferChain>& data : get_gateway(1).run(await_all(std::move(reads)))) EXPECT_FALSE(data);
+  EXPECT_LT(simulator.get_time() - start_time, GatewaySettings().read_timeout + 5s);
+}
+
 TEST_F(WriteOrderTest, CancelledForwardedWriteReturnsItsPosition) {
   Session& forwarded = add_session(1);
   Session& local = add_session(0);
@@ -147,6 +167,18 @@ TEST_P(SlowClientTest, DiscardsSucceedAndDelayOtherBlocksOnce) {
     EXPECT_TRUE(is_success(wait_for_result(discard, 4s)));
   }
   EXPECT_EQ(read_block(0, 0), 0);
+}
+
+TEST_P(SlowClientTest, WriteWhoseClientAdvancesKeepsItsPosition) {
+  Session& other = add_session(0);
+  DelayedSource& source =
+      sources.emplace_back(WriteContent{0, kBlockBytes, make_block('a')}, 3s, /*is_advancing=*/true);
+  const Outcome write =
+      start_write(GetParam(), add_session(GetParam()).write_deferred({0, kBlockBytes, kBlockBytes}, source));
+  simulator.run_for(20ms);
+  EXPECT_TRUE(is_success(wait_for_result(start_write(0, other.write(0, make_block('b'))), 4s)));
+  EXPECT_TRUE(is_success(wait_for_result(write, 1s)));
+  EXPECT_EQ(read_block(0, 0), 'b');
 }
 
 TEST_P(SlowClientTest, DiscardDoesNotReplaceAWriteThatHasOvertakenIt) {
@@ -198,13 +230,8 @@ TEST_F(LocalWriteTest, DefersAHandoffUntilItEnds) {
       EXPECT_TRUE(co_await forwarded.session->read(kBlockBytes, kBlockBytes));
     }
   });
-  for (ClusterMember& node : cluster.list_members(Role::kNode)) {
-    simulator.get_network().set_link_delay(get_gateway(0), node.process, 1500ms);
-  }
-  ASSERT_TRUE(is_success(local.write_block('b')));
-  for (ClusterMember& node : cluster.list_members(Role::kNode)) {
-    simulator.get_network().set_link_delay(get_gateway(0), node.process, 0s);
-  }
+  DelayedSource source({0, kBlockBytes, make_block('b')}, 3s, /*is_advancing=*/true);
+  EXPECT_TRUE(is_success(get_gateway(0).run(local.session->write_deferred({0, kBlockBytes, kBlockBytes}, source))));
   simulator.run_for(800ms);
   EXPECT_EQ(simulator.get_event_count("volume.released"), 0);
   EXPECT_TRUE(wait_for_event("volume.released"));
