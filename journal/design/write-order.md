@@ -40,3 +40,18 @@ after 2 s out of its turn. So until that gateway is upgraded, its contended writ
 ## Cost
 
 A forwarded write that overlaps one which has not started needs a further round trip. One that takes over 125 ms to arrive sends 8 small calls a second. Every local write now has a map entry and a cancellable task.
+
+4 KiB writes at depth 32, alternately with 0.3.0, three times for 4 s on 4 cores of a host with a load average over 100. The ranges overlap, and the new build had other changes too, so a cost of about 10% is neither shown nor excluded.
+
+| | 0.3.0: IOPS; gateways' CPU µs per write | This design |
+|---|---|---|
+| Local | 17,753, 16,553, 15,438; 33, 36, 38 | 14,399, 14,764, 17,315; 40, 42, 36 |
+| Forwarded | 10,027, 8,115, 8,693; 63, 76, 66 | 8,658, 8,233, 9,404; 75, 72, 68 |
+
+## Results
+
+| Run | 0.3.0 | This design |
+|---|---|---|
+| Contended writes of 6 MiB, on one core with 24 busy loops | 3 of 4 got ENOSPC, after up to 49 s | None of 6 failed or was repeated. They took up to 29 s. |
+| The independent check: seed 4030 with the scenarios that had failed, and seed 4033 for 280 s, each alone on 3 or 4 cores | | No violation in 521,000 requests |
+| The scenarios of CI's independent check, on 4 and on 2 cores | | The longest write outside a fault took 0.1 and 0.3 s, so CI now has the limit of 10 s. |

@@ -6,6 +6,6 @@ from tests.system.independent import driver
 
 def test_promises_hold_through_rebuild_crash_and_four_destroyed_machines(tmp_path):
     with reserve_ports(PORTS_PER_LOCK) as base_port:
-        assert driver.main(["--seed", "1", "--output-directory", str(tmp_path), "--max-write-seconds", "inf",
+        assert driver.main(["--seed", "1", "--output-directory", str(tmp_path), "--max-write-seconds", "10",
                             "--base-port", str(base_port),
                             "--scenarios", "fail_disk", "kill_all_processes", "destroy_four_machines"]) == 0
