@@ -182,8 +182,9 @@ class Verifier {
     if (!range) co_return make_error(ErrorCode::kNotFound, "no placement range covers it");
     std::vector<Task<Result<Buffer>>> reads;
     reads.reserve(kFragmentCount);
+    Layout holders = range->layout;
     for (size_t index = 0; index < kFragmentCount; ++index) {
-      reads.push_back(read_fragment(chunk, index, range->layout[index]));
+      reads.push_back(find_fragment(chunk, index, *range, holders[index]));
     }
     const std::vector<Result<Buffer>> results = co_await await_all(std::move(reads));
 
@@ -203,8 +204,22 @@ class Verifier {
       co_return make_error(ErrorCode::kCorrupt, "{} of {} fragments are valid{}",
                            kFragmentCount - std::ranges::count_if(fragments, &Buffer::empty), kFragmentCount, causes);
     }
-    CO_RETURN_IF_ERROR(check_machines(range->layout));
+    CO_RETURN_IF_ERROR(check_machines(holders));
     co_return check_consistency(chunk, fragments);
+  }
+
+  // The target of a move lacks the fragment until it is copied. If a former home has it, holder is set to that disk.
+  Task<Result<Buffer>> find_fragment(const Chunk& chunk, size_t index, const Range& range, DiskId& holder) {
+    Result<Buffer> fragment = co_await read_fragment(chunk, index, range.layout[index]);
+    if (!has_error(fragment, ErrorCode::kNotFound)) co_return fragment;
+    for (const FormerHome& home : range.former_homes) {
+      if (home.fragment_index != index) continue;
+      Result<Buffer> former_fragment = co_await read_fragment(chunk, index, home.disk);
+      if (!former_fragment) continue;
+      holder = home.disk;
+      co_return former_fragment;
+    }
+    co_return fragment;
   }
 
   Task<Result<Buffer>> read_fragment(const Chunk& chunk, size_t index, DiskId disk) {

@@ -89,6 +89,19 @@ TEST_F(VerifierTest, MovedFragmentsAreRecheckedWithAFreshMap) {
   EXPECT_EQ(report.verified_chunk_count, 5);
 }
 
+TEST_F(VerifierTest, FragmentsOfAnUnfinishedMoveAreReadFromTheirFormerHome) {
+  cluster.record_move(0, 12);
+  EXPECT_EQ(verify().verified_chunk_count, 5);
+  cluster.nodes[0].fragments.erase({id, 0});
+  EXPECT_THAT(verify().problems, ElementsAre(HasSubstr("fragment 0 on disk 13")));
+}
+
+TEST_F(VerifierTest, FormerHomeCountsForTheMachineCheck) {
+  cluster.record_move(0, 12);
+  cluster.nodes[1].info.set_machine(cluster.nodes[0].info.machine());
+  EXPECT_THAT(verify().problems, testing::Contains(HasSubstr("disks 1 and 2 are both on machine")));
+}
+
 TEST_F(VerifierTest, DetachedVolumeIsAwaitedOnlyIfItHasARoot) {
   const wire::LocateVolumeResponse attached = std::exchange(cluster.location, {});
   const VerifyReport empty_report = verify();
