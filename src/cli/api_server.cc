@@ -126,7 +126,8 @@ wire::ApiCaller describe_caller(const httplib::Request& request) {
 
 // The leader gets its query parameters as a JSON object of strings, and validates them.
 bool is_list_request(const httplib::Request& request) {
-  return request.method == "GET" && (request.path == "/v1/volumes" || request.path == "/v1/audit");
+  return request.method == "GET" &&
+         (request.path == "/v1/volumes" || request.path == "/v1/audit" || request.path.starts_with("/v1/losses/"));
 }
 
 // The library takes an invalid value for 0, which would drop the body.

@@ -3,13 +3,42 @@
 #include "cli/api_client.h"
 
 namespace strew {
+namespace {
+
+Result<Json> fetch_all_ranges(ApiClient& api, const std::string& volume_name, const std::string& field_name) {
+  Json ranges = Json::array();
+  uint64_t first_offset = 0;
+  while (true) {
+    ASSIGN_OR_RETURN(const Json page, api.get(fmt::format("/v1/losses/{}?field={}&first_offset={}", volume_name,
+                                                          field_name, first_offset)));
+    for (const Json& range : page.at("ranges")) ranges.push_back(range);
+    if (!page.at("has_more").get<bool>()) return ranges;
+    first_offset = ranges.back().at("offset").get<uint64_t>() + ranges.back().at("size_bytes").get<uint64_t>();
+  }
+}
+
+// After an error, truncated_fields still names the lists that are incomplete.
+Result<> complete_ranges(ApiClient& api, Json& losses) {
+  for (Json& loss : losses) {
+    while (!loss.value("truncated_fields", Json::array()).empty()) {
+      const std::string field_name = loss.at("truncated_fields").front();
+      ASSIGN_OR_RETURN(loss[field_name], fetch_all_ranges(api, get_text(loss, "volume"), field_name));
+      loss.at("truncated_fields").erase(0);
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 Result<> list_losses(const Config& config, OutputFormat format) {
-  ASSIGN_OR_RETURN(const Json losses, ApiClient(config).get("/v1/losses"));
+  ApiClient api(config);
+  ASSIGN_OR_RETURN(Json losses, api.get("/v1/losses"));
+  const Result<> completed = format == OutputFormat::kJson ? complete_ranges(api, losses) : Result<>();
   print_rows(format, losses,
              {"volume", "lost_bytes", "has_lost_writes", "lost_chunk_count", "unavailable_bytes", "undecided_bytes",
               "snapshots", "unavailable_snapshots"});
-  return {};
+  return completed;
 }
 
 Result<> accept_losses(const Config& config, const LossOptions& options, OutputFormat format) {

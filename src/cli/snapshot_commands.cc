@@ -48,7 +48,8 @@ Result<> create_snapshot(const Config& config, const SnapshotOptions& options, O
 Result<> list_snapshots(const Config& config, const SnapshotOptions& options, OutputFormat format) {
   ASSIGN_OR_RETURN(Json snapshots, ApiClient(config).call_for_volume("GET", "snapshots", options.volume_name));
   for (Json& snapshot : snapshots) snapshot = add_creation_time(snapshot, format);
-  print_rows(format, snapshots, {"name", "created", "size_bytes", "live_bytes", "clone_count", "group_size"});
+  print_rows(format, snapshots,
+             {"name", "created", "size_bytes", "live_bytes", "clone_count", "group_size", "is_damaged"});
   return {};
 }
 

@@ -12,5 +12,6 @@ inline constexpr Method<wire::ForwardRequest, wire::ForwardResponse> kForward{30
 inline constexpr Method<wire::CaptureSnapshotRequest, wire::CaptureSnapshotResponse> kCaptureSnapshot{320};
 inline constexpr Method<wire::HoldWritesRequest, wire::HoldWritesResponse> kHoldWrites{321};
 inline constexpr Method<wire::FlattenVolumeRequest, wire::FlattenVolumeResponse> kFlattenVolume{351};
+inline constexpr Method<wire::ListLossRangesRequest, wire::ListLossRangesResponse> kListLossRanges{760};
 
 }  // namespace strew

@@ -53,6 +53,7 @@ bool may_gateway_serve(uint16_t method_number) {
   switch (method_number) {
     case kForward.number:
     case kListChunks.number:
+    case kListLossRanges.number:
     case kLocateVolume.number:
     case kLocateSnapshots.number:
     case kCaptureSnapshot.number:

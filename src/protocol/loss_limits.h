@@ -5,12 +5,14 @@
 
 namespace strew {
 
-// No chunk has this serial. As a suspect, it asks a clone's audit for the lost writes that its index has inherited.
+// No chunk has this serial. As a suspect, it asks for the lost blocks that a clone or a rollback took from a snapshot.
 inline constexpr uint64_t kLostWritesSerial = UINT64_MAX;
 
 // For each list of serials.
 inline constexpr int kMaxListedLostChunks = 2048;
+// For each list of ranges. The volume's owner has the complete lists, and returns them in pages.
 inline constexpr int kMaxListedLostRanges = 256;
+inline constexpr int kLossRangesPerPage = 1024;
 // In one ReconcileResponse.
 inline constexpr int kMaxListedUnrecoverableChunks = 1024;
 

@@ -10,4 +10,9 @@ inline bool has_unavailable_data(const wire::LossReport& report) {
   return report.unavailable_bytes() > 0 || !report.unavailable_snapshots().empty();
 }
 
+// Whether the last audit found lost blocks in the volume or in a snapshot. An acceptance does not change that.
+inline bool has_lost_blocks(const wire::LossReport& report) {
+  return report.lost_bytes() > 0 || !report.snapshots().empty();
+}
+
 }  // namespace strew

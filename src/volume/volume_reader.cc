@@ -239,7 +239,14 @@ Error classify_read_error(Volume& volume, const Extent& extent, Error error) {
     return {ErrorCode::kUnavailable, fmt::format("the index run for block {} of volume {} cannot be read",
                                                  extent.blocks.first, volume.get_id())};
   }
-  if (extent.kind != Extent::Kind::kStored) return error;
+  if (extent.kind != Extent::Kind::kStored) {
+    // The index takes kDataLoss for an accepted loss, so its own error for a lost page cannot have that code yet.
+    const BlockSet* lost_blocks = volume.get_loss().get_reported_blocks(LossRangeKind::kLost);
+    if (is_chunk_loss(error) && lost_blocks != nullptr && lost_blocks->overlaps(extent.blocks)) {
+      error.code = ErrorCode::kDataLoss;
+    }
+    return error;
+  }
   if (is_chunk_loss(error) && volume.get_loss().is_reported(extent.chunk.id)) error.code = ErrorCode::kDataLoss;
   return volume.get_loss().handle_read_error(extent.chunk.id, std::move(error));
 }

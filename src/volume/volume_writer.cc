@@ -210,8 +210,16 @@ Task<Result<>> write_partial_block(Volume& volume, WriteRequest request, TimePoi
     if (const Extent* unchanged = std::get_if<Extent>(&current); unchanged != nullptr && *unchanged == extent) {
       // A retryable error would pause the guest for a write that can never succeed.
       const Error error = classify_read_error(volume, extent, fetched.error());
-      if (error.code == ErrorCode::kDataLoss) co_return std::unexpected(error);
-      co_await sleep_for(kWriteRetryDelay);
+      if (error.code != ErrorCode::kDataLoss) {
+        co_await sleep_for(kWriteRetryDelay);
+        continue;
+      }
+      // The size comes with the record of the loss, so no lost write was beyond it.
+      const bool covers_last_block = request.offset % kBlockBytes == 0 &&
+                                     request.offset + request.size_bytes == volume.get_loss().get_volume_bytes();
+      if (!covers_last_block) co_return std::unexpected(error);
+      fetched_extent = extent;
+      content = Buffer::allocate_zeroed(kBlockBytes);
     }
   }
   const Buffer merged = Buffer::copy_from(content.span());

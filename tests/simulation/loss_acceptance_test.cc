@@ -133,6 +133,113 @@ TEST_F(UnavailableBlocksTest, LeaveTheListWhenTheyAreOverwritten) {
             nlohmann::json::array({make_block_range(0, 8), make_block_range(12, 28)}));
 }
 
+// Every second one of 1,024 blocks is stored, in chunks of 128 blocks.
+class ManyRangesTest : public LossAcceptanceTest {
+ protected:
+  void SetUp() override {
+    LossAcceptanceTest::SetUp();
+    ASSERT_TRUE(write_blocks(0, 0, 'a', 1024));
+    create_snapshot();  // It keeps GC from moving the blocks.
+    const std::unique_ptr<Session> session = open_volume("volume0").value();
+    for (uint64_t block = 1; block < 1024; block += 2) {
+      ASSERT_TRUE(get_gateway(0).run(session->write_zeros(block * kBlockBytes, kBlockBytes)));
+      if (block % 128 < 80) expected_ranges.push_back(make_block_range(block - 1, 1));
+    }
+    simulator.run_for(30s);
+  }
+
+  void expect_complete_list(const std::string& field) {
+    const nlohmann::json loss = wait_for_loss();
+    ASSERT_EQ(loss.value("truncated_fields", nlohmann::json()), nlohmann::json::array({field}));
+    nlohmann::json ranges = loss.at(field);
+    const uint64_t first_offset = ranges.back().at("offset").get<uint64_t>() + kBlockBytes;
+    const nlohmann::json query{{"field", field}, {"first_offset", std::to_string(first_offset)}};
+    const nlohmann::json page = cluster.call_api("GET", "/v1/losses/volume0", query).value();
+    EXPECT_EQ(page.at("has_more"), false);
+    for (const nlohmann::json& range : page.at("ranges")) ranges.push_back(range);
+    EXPECT_EQ(ranges, expected_ranges);
+  }
+
+  nlohmann::json expected_ranges;
+};
+
+TEST_F(ManyRangesTest, LostRangesAreListedCompletelyAlsoByALaterOwner) {
+  corrupt_chunks(true);
+  for (const ChunkId& chunk : list_written_chunks(true)) report_corruption(chunk);
+  simulator.run_for(60s);
+  expect_complete_list("ranges");
+  restart_gateway();
+  simulator.run_for(10s);
+  expect_complete_list("ranges");
+}
+
+TEST_F(ManyRangesTest, InvalidQueryIsRefused) {
+  for (const char* name : {"field", "first_offset"}) {
+    EXPECT_TRUE(has_error(cluster.call_api("GET", "/v1/losses/volume0", {{name, ""}}), ErrorCode::kInvalidArgument));
+  }
+  EXPECT_TRUE(has_error(cluster.call_api("GET", "/v1/losses/volume0"), ErrorCode::kNotFound));
+}
+
+// The volume and its snapshot golden have lost the first 40 of 64 blocks, and that is accepted.
+class DamagedSnapshotTest : public LossAcceptanceTest {
+ protected:
+  void SetUp() override {
+    LossAcceptanceTest::SetUp();
+    ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
+    create_snapshot();
+    simulator.run_for(30s);
+    corrupt_chunks(true);
+    ASSERT_EQ(read_value(1), kError);
+    ASSERT_EQ(wait_for_loss()["snapshots"], nlohmann::json::array({"golden"}));
+    accept_loss();
+    expect_full_recovery();
+  }
+
+  bool create_and_check_snapshot(const std::string& name) {
+    EXPECT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", name}}));
+    simulator.run_for(5s);
+    return cluster.call_api("GET", "/v1/snapshots/volume0/" + name).value().at("is_damaged");
+  }
+
+  Result<nlohmann::json> roll_back(const std::string& name, bool force = false) {
+    return cluster.call_api("POST", fmt::format("/v1/snapshots/volume0/{}/rollback", name), {{"force", force}});
+  }
+};
+
+TEST_F(DamagedSnapshotTest, RollbackIsRefusedAfterTheVolumeIsRestored) {
+  EXPECT_TRUE(create_and_check_snapshot("marked"));
+  ASSERT_TRUE(write_blocks(0, 0, 'b', 64));
+  EXPECT_FALSE(create_and_check_snapshot("restored"));
+  restart_gateway();
+  for (const char* name : {"golden", "marked"}) {
+    const Result<nlohmann::json> reply = roll_back(name);
+    ASSERT_FALSE(reply);
+    EXPECT_THAT(reply.error().message, HasSubstr("has lost blocks"));
+  }
+  EXPECT_EQ(read_fragment_values("volume0"), "bbbbbbbb");
+
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/marked"));
+  EXPECT_FALSE(create_and_check_snapshot("marked"));
+  ASSERT_TRUE(roll_back("restored", true));
+  EXPECT_TRUE(wait_for_loss().empty());
+  expect_full_recovery();
+}
+
+TEST_F(DamagedSnapshotTest, ForcedRollbackIsListedAsALoss) {
+  ASSERT_TRUE(write_blocks(0, 0, 'b', 64));
+  ASSERT_TRUE(roll_back("golden", true));
+  EXPECT_EQ(wait_for_loss()["ranges"], nlohmann::json::array({make_block_range(0, 5 * 8)}));
+  accept_loss();
+  expect_full_recovery();
+}
+
+TEST_F(DamagedSnapshotTest, CloneIsListedAsALoss) {
+  create_clone("clone");
+  nlohmann::json loss = wait_for_loss();
+  EXPECT_EQ(loss["volume"], "clone");
+  EXPECT_EQ(loss["ranges"], nlohmann::json::array({make_block_range(0, 5 * 8)}));
+}
+
 TEST_F(LossAcceptanceTest, OnlySnapshotsAndClonesWithALostWriteAreListed) {
   ASSERT_TRUE(write_blocks(0, 0, 'a', 64));
   ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "intact"}}));

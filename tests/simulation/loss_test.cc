@@ -256,6 +256,36 @@ TEST_F(LossTest, LostIndexBaseAffectsOnlyItsAddressesAndIsReplacedAfterAcceptanc
   EXPECT_EQ(read_value(200), 'b');
 }
 
+TEST_F(LossTest, PartialWriteToALostIndexPageFailsWithDataLoss) {
+  ASSERT_TRUE(write_blocks(0, 0, 'a', 128));
+  merge_index();
+  simulator.run_for(100ms);
+  corrupt_chunks(false, kAllData);
+  restart_gateway();
+  ASSERT_EQ(read_value(0), kError);
+  ASSERT_FALSE(wait_for_loss().empty());
+  const std::unique_ptr<Session> session = open_session(get_gateway(0), 0).value();
+  EXPECT_TRUE(has_error(get_gateway(0).run(session->write(0, make_block('b').slice(0, 512))), ErrorCode::kDataLoss));
+}
+
+TEST_F(LossTest, LostLastBlockOfAnUnalignedVolumeCanBeOverwritten) {
+  constexpr uint64_t kLastOffset = 256 * kBlockBytes;
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/volumes", {{"name", "unaligned"}, {"size_bytes", kLastOffset + 1024}}));
+  SimulatedProcess& gateway = get_gateway(0);
+  const std::unique_ptr<Session> session = gateway.run(providers.at(gateway.name)->open_session("unaligned")).value();
+  ASSERT_TRUE(gateway.run(session->write(kLastOffset, make_block('a').slice(0, 1024))));
+  simulator.run_for(120s);
+  corrupt_chunks(true, kAllData);
+  ASSERT_FALSE(gateway.run(session->read(kLastOffset, 1024)));
+  ASSERT_FALSE(wait_for_loss().empty());
+  const Buffer data = make_block('b').slice(0, 1024);
+  for (const uint64_t offset : {kLastOffset, kLastOffset + 512}) {
+    EXPECT_TRUE(has_error(gateway.run(session->write(offset, data.slice(0, 512))), ErrorCode::kDataLoss));
+  }
+  ASSERT_TRUE(gateway.run(session->write(kLastOffset, data)));
+  EXPECT_TRUE(std::ranges::equal(flatten(gateway.run(session->read(kLastOffset, 1024)).value()), data));
+}
+
 TEST_F(LossTest, BaseWithOneLostAndOneReadableChunkIsNotAuditedInALoop) {
   ASSERT_TRUE(write_blocks(0, 0, 'a', 128));
   merge_index();
@@ -303,12 +333,16 @@ TEST_F(LossTest, LostIndexRunOfASnapshotAffectsOnlyItsAddressesAfterARollback) {
   ASSERT_EQ(loss["snapshots"], nlohmann::json::array({"first"}));
   EXPECT_EQ(loss["lost_bytes"], 0);
 
-  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0/first/rollback"));
-  EXPECT_EQ(read_value(128), kError);
-  EXPECT_EQ(read_value(0), 0);
+  EXPECT_FALSE(cluster.call_api("POST", "/v1/snapshots/volume0/first/rollback"));
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0/first/rollback", {{"force", true}}));
+  SimulatedProcess& gateway = get_gateway(0);
+  const std::string export_name = locate_volume(0).export_name();
+  const std::unique_ptr<Session> session = gateway.run(providers.at(gateway.name)->open_session(export_name)).value();
+  EXPECT_FALSE(gateway.run(session->read(128 * kBlockBytes, kBlockBytes)));
+  EXPECT_EQ(flatten(gateway.run(session->read(0, kBlockBytes)).value()).data()[0], 0);
   accept_loss();
-  EXPECT_EQ(read_value(128), kError);
-  EXPECT_TRUE(write_blocks(0, 128, 'b'));
+  EXPECT_FALSE(gateway.run(session->read(128 * kBlockBytes, kBlockBytes)));
+  EXPECT_TRUE(gateway.run(session->write(128 * kBlockBytes, make_block('b'))));
   ASSERT_TRUE(cluster.call_api("DELETE", "/v1/snapshots/volume0/first"));
   expect_full_recovery();
 }

@@ -210,7 +210,7 @@ void add_snapshot_commands(CommandLine& cli) {
   add_named("delete", "Delete a snapshot; its clones keep their content", delete_snapshot);
   add_named("rollback", "Replace the content of a volume without clients by a snapshot", roll_back_volume)
       .add_flag("--force", snapshot_options.force,
-                "Fence the volume first, which excludes its clients and changes its URI");
+                "Fence the volume first, which excludes its clients and changes its URI, and allow a damaged snapshot");
 }
 
 void add_trash_commands(CommandLine& cli) {

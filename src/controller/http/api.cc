@@ -112,6 +112,7 @@ Task<Result<Json>> route_query(ControlState& state, const wire::ApiRequest& requ
     co_return co_await handle_tenant_query(state, request);
   if (path == "/v1/audit") co_return describe_audit_entries(state, request);
   if (path == "/v1/losses") co_return describe_losses(state);
+  if (path.starts_with(kLossPathPrefix)) co_return co_await handle_loss_range_query(state, request);
   if (is_recovery_request(request)) co_return describe_completed_recovery(state);
   if (path.starts_with(kVolumePathPrefix)) co_return handle_volume_query(state, request);
   if (path.starts_with(kSnapshotPathPrefix)) co_return handle_snapshot_query(state, request);

@@ -17,8 +17,10 @@ Result<> resolve_target(ControlState& state, const stored::GroupIntent& intent, 
     return {};
   if (intent.operation() != stored::GroupIntent::ROLL_BACK)
     return state.snapshots.delete_snapshot(*volume, intent.snapshot_name());
-  if (volume->get_record().rollback_count() == target.rollback_count())
+  if (volume->get_record().rollback_count() == target.rollback_count()) {
     state.snapshots.roll_back_volume(*volume, **snapshot);
+    state.losses.request_rollback_audit(*volume);
+  }
   return {};
 }
 

@@ -44,6 +44,7 @@ Json describe_snapshot(const ControlState& state, const Volume& volume, const st
           {"created_unix_seconds", snapshot.created_unix_seconds()},
           {"size_bytes", snapshot.size_bytes()},
           {"live_bytes", snapshot.live_bytes()},
+          {"is_damaged", is_snapshot_damaged(volume, snapshot)},
           {"group_size", std::max(snapshot.group_size(), 1U)},
           {"clone_count", list_clone_names(state, volume, snapshot).size()}};
 }
@@ -83,6 +84,17 @@ Result<std::vector<SnapshotTarget>> find_targets(const ControlState& state, cons
 Json make_group_reply(Json descriptions) {
   if (descriptions.size() == 1) return descriptions.front();
   return {{"name", descriptions.front().at("name")}, {"snapshots", descriptions}};
+}
+
+Result<> check_snapshots_are_intact(const std::vector<SnapshotTarget>& targets) {
+  for (const auto& [volume, snapshot] : targets) {
+    if (!is_snapshot_damaged(*volume, *snapshot)) continue;
+    return make_error(ErrorCode::kConflict,
+                      "snapshot {} of volume {} has lost blocks, which would return EIO: clone it to read the others, "
+                      "or roll back with --force",
+                      quote_name(snapshot->name()), volume->get_record().name());
+  }
+  return {};
 }
 
 // This request's caller cannot have meant to discard, or to capture, the content since the other rollback.
@@ -258,10 +270,14 @@ Task<Result<Json>> handle_rollback_request(ControlState& state, Command& command
     }
     if (command.is_applied()) co_return make_group_reply(std::move(descriptions));
     CO_RETURN_IF_ERROR(check_no_other_rollback(state, command));
+    if (force != true) CO_RETURN_IF_ERROR(check_snapshots_are_intact(targets));
     CO_RETURN_IF_ERROR(unused);
     if (releases.empty()) {
       const auto roll_back = [&]() -> Result<> {
-        for (const auto& [volume, snapshot] : targets) state.snapshots.roll_back_volume(*volume, *snapshot);
+        for (const auto& [volume, snapshot] : targets) {
+          state.snapshots.roll_back_volume(*volume, *snapshot);
+          state.losses.request_rollback_audit(*volume);
+        }
         return {};
       };
       // An earlier check of one volume is outdated by now if the check of another has waited.

@@ -29,6 +29,11 @@ void insert_serial(Serials& serials, uint64_t serial) {
   std::inplace_merge(serials.begin(), serials.end() - 1, serials.end());
 }
 
+// Whether the index of the volume or of one of its snapshots may mark blocks as lost.
+bool may_mark_lost_blocks(const wire::VolumeLoss& loss) {
+  return loss.has_lost_writes() || has_lost_blocks(loss.report());
+}
+
 int count_replaceable_chunks(const wire::LossReport& report) {
   return report.accepted_serials_size() + report.unrepairable_serials_size();
 }
@@ -120,7 +125,7 @@ void LossCatalog::inherit_suspects(const VolumeCatalog::Volume& clone, const Vol
                               &report.unrepairable_serials()}) {
     serials.insert(list->begin(), list->end());
   }
-  if (parent_loss.has_lost_writes()) serials.insert(kLostWritesSerial);
+  if (may_mark_lost_blocks(parent_loss)) serials.insert(kLostWritesSerial);
   wire::VolumeLoss loss = clone.get_record().loss();
   for (const uint64_t serial : serials) {
     if (loss.suspect_serials_size() < kMaxListedLostChunks && !contains_serial(loss.suspect_serials(), serial)) {
@@ -128,6 +133,13 @@ void LossCatalog::inherit_suspects(const VolumeCatalog::Volume& clone, const Vol
     }
   }
   if (!serials.empty()) save_loss(clone, loss);
+}
+
+void LossCatalog::request_rollback_audit(const VolumeCatalog::Volume& volume) {
+  wire::VolumeLoss loss = volume.get_record().loss();
+  if (!may_mark_lost_blocks(loss) || contains_serial(loss.suspect_serials(), kLostWritesSerial)) return;
+  insert_serial(*loss.mutable_suspect_serials(), kLostWritesSerial);
+  save_loss(volume, loss);
 }
 
 Result<wire::VolumeRecord> LossCatalog::apply_report(const wire::ReportLossRequest& request) {
@@ -210,6 +222,10 @@ std::vector<const VolumeCatalog::Volume*> LossCatalog::find_volumes(const std::s
   return volumes;
 }
 
+bool is_snapshot_damaged(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot) {
+  return std::ranges::count(volume.get_record().loss().report().snapshots(), snapshot.name()) > 0;
+}
+
 std::string describe_pending_rewrite(const VolumeCatalog::Volume& volume) {
   return fmt::format(
       "volume {} refers to {} chunks without redundancy: their blocks are being copied, which needs free space; "
@@ -241,7 +257,7 @@ std::string describe_loss_problem(const VolumeCatalog::Volume& volume) {
         loss.undecided().size_bytes(), volume.get_record().name(), fmt::join(loss.undecided().journals(), " and "));
   }
   std::vector<std::string> causes;
-  if (loss.has_lost_writes()) causes.emplace_back("writes in its journal");
+  if (loss.has_lost_writes()) causes.emplace_back("writes in its journal or blocks of a damaged snapshot");
   if (!report.lost_serials().empty()) causes.push_back(fmt::format("{} chunks", report.lost_serials_size()));
   const std::string snapshots =
       report.snapshots().empty() ? ""

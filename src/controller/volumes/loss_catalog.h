@@ -21,6 +21,8 @@ class LossCatalog {
   void add_suspect(const ChunkId& id, bool is_last_report);
   // Asks for an audit of the damaged chunks that a new clone may share.
   void inherit_suspects(const VolumeCatalog::Volume& clone, const VolumeCatalog::Volume& parent);
+  // Asks for an audit that lists the lost blocks which a rollback may have restored, even if their loss was accepted.
+  void request_rollback_audit(const VolumeCatalog::Volume& volume);
   Result<wire::VolumeRecord> apply_report(const wire::ReportLossRequest& request);
   // Returns false if the volume has no loss to accept.
   bool accept_loss(const VolumeCatalog::Volume& volume);
@@ -48,6 +50,9 @@ class LossCatalog {
   std::set<ChunkId> recent_suspects_;
   TimePoint recent_suspects_start_time_ = runtime_.now();
 };
+
+// Whether the volume's last audit found lost blocks in the snapshot.
+bool is_snapshot_damaged(const VolumeCatalog::Volume& volume, const stored::Snapshot& snapshot);
 
 // One line for `strew status`.
 std::string describe_loss_problem(const VolumeCatalog::Volume& volume);

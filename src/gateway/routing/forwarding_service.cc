@@ -6,6 +6,7 @@
 #include "protocol/gateway_methods.h"
 #include "protocol/volume_methods.h"
 #include "volume/index/index_scan.h"
+#include "volume/loss/loss_reports.h"
 #include "volume/snapshot/snapshot_capture.h"
 #include "volume/volume_reader.h"
 
@@ -367,6 +368,14 @@ Task<Result<Message<wire::ListChunksResponse>>> serve_chunk_list(JournalOwner* o
   co_return reply;
 }
 
+Task<Result<Message<wire::ListLossRangesResponse>>> serve_loss_ranges(JournalOwner* owner,
+                                                                      wire::ListLossRangesRequest request) {
+  CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned, find_owned_volume(owner, request.volume()));
+  Message<wire::ListLossRangesResponse> reply;
+  CO_ASSIGN_OR_RETURN(reply.body, list_loss_ranges(owned->get_volume().get_loss(), request));
+  co_return reply;
+}
+
 Task<Result<Message<wire::CaptureSnapshotResponse>>> serve_capture(JournalOwner* owner,
                                                                    wire::CaptureSnapshotRequest request) {
   CO_ASSIGN_OR_RETURN(const std::shared_ptr<OwnedVolume> owned,
@@ -473,6 +482,9 @@ void add_gateway_handlers(RpcServer& server, const std::unique_ptr<JournalOwner>
   });
   server.add_handler(kFlattenVolume, [&](Message<wire::FlattenVolumeRequest> request) {
     return serve_flatten(owner.get(), std::move(request.body));
+  });
+  server.add_handler(kListLossRanges, [&](Message<wire::ListLossRangesRequest> request) {
+    return serve_loss_ranges(owner.get(), std::move(request.body));
   });
   server.add_handler(kListChunks, [&](Message<wire::ListChunksRequest> request) {
     return serve_chunk_list(owner.get(), std::move(request.body));

@@ -66,39 +66,49 @@ void list_serials(const wire::LossReport& previous, const LossFindings& findings
   }
 }
 
+struct AuditResult {
+  wire::LossReport report;
+  BlockSet lost_blocks;
+  BlockSet unavailable_blocks;
+};
+
 // Each audit replaces this part of the report. An address or a snapshot with a proven loss is listed only as lost.
-void list_unavailable_data(const LossFindings& findings, const BlockSet& lost_blocks, uint64_t volume_bytes,
-                           wire::LossReport& report) {
-  BlockSet blocks;
+void list_unavailable_data(const LossFindings& findings, uint64_t volume_bytes, AuditResult& result) {
   for (const auto& [first, end] : findings.unavailable_blocks.get_intervals()) {
-    lost_blocks.visit_gaps({first, end}, [&](BlockRange gap) { blocks.add(gap); });
+    result.lost_blocks.visit_gaps({first, end}, [&](BlockRange gap) { result.unavailable_blocks.add(gap); });
   }
-  report.set_unavailable_bytes(list_byte_ranges(blocks, volume_bytes, *report.mutable_unavailable_ranges()));
+  wire::LossReport& report = result.report;
+  report.set_unavailable_bytes(
+      list_byte_ranges(result.unavailable_blocks, volume_bytes, *report.mutable_unavailable_ranges()));
   for (const std::string& name : findings.unavailable_snapshot_names) {
     if (std::ranges::count(report.snapshots(), name) == 0) report.add_unavailable_snapshots(name);
   }
 }
 
-wire::LossReport make_report(const LossState& loss, const LossFindings& findings) {
+AuditResult make_audit_result(const LossState& loss, const LossFindings& findings) {
   const wire::LossReport& previous = loss.get_recorded().report();
-  wire::LossReport report;
+  AuditResult result{.lost_blocks = findings.lost_blocks};
+  wire::LossReport& report = result.report;
   list_serials(previous, findings, report);
   list_damage(previous, findings, report);
   // A partial audit only adds addresses and snapshots.
   const wire::LossReport& kept = findings.is_partial() ? previous : wire::LossReport::default_instance();
-  BlockSet lost_blocks = findings.lost_blocks;
   for (const wire::LossReport::ByteRange& range : kept.ranges()) {
-    lost_blocks.add(
+    result.lost_blocks.add(
         {range.offset() / kBlockBytes, divide_rounding_up(range.offset() + range.size_bytes(), kBlockBytes)});
   }
-  const uint64_t lost_bytes = list_byte_ranges(lost_blocks, loss.get_volume_bytes(), *report.mutable_ranges());
+  if (const BlockSet* reported = loss.get_reported_blocks(LossRangeKind::kLost);
+      reported != nullptr && findings.is_partial()) {
+    for (const auto& [first, end] : reported->get_intervals()) result.lost_blocks.add({first, end});
+  }
+  const uint64_t lost_bytes = list_byte_ranges(result.lost_blocks, loss.get_volume_bytes(), *report.mutable_ranges());
   report.set_lost_bytes(std::max(lost_bytes, kept.lost_bytes()));
   *report.mutable_snapshots() = kept.snapshots();
   for (const std::string& name : findings.snapshot_names) {
     if (std::ranges::count(kept.snapshots(), name) == 0) report.add_snapshots(name);
   }
-  list_unavailable_data(findings, lost_blocks, loss.get_volume_bytes(), report);
-  return report;
+  list_unavailable_data(findings, loss.get_volume_bytes(), result);
+  return result;
 }
 
 AuditScope make_audit_scope(const wire::VolumeLoss& recorded, const SerialSet& suspects) {
@@ -152,7 +162,11 @@ Task<Result<>> LossMaintainer::maintain_volume(std::shared_ptr<Volume> volume, A
   if (!findings.chunks.empty() || findings.is_partial() || loss.get_recorded().ByteSizeLong() > 0) {
     wire::ReportLossRequest request;
     request.set_revision(recorded.revision());
-    *request.mutable_report() = make_report(loss, findings);
+    AuditResult result = make_audit_result(loss, findings);
+    *request.mutable_report() = std::move(result.report);
+    // These precede the record, so that no page is older than the record whose ranges it continues.
+    loss.set_reported_blocks(LossRangeKind::kLost, std::move(result.lost_blocks));
+    loss.set_reported_blocks(LossRangeKind::kUnavailable, std::move(result.unavailable_blocks));
     // The audit of a volume that is still loading has not seen its snapshots.
     for (const uint64_t serial : recorded.suspect_serials()) {
       if (!is_serving || !is_checked(serial)) continue;
@@ -177,6 +191,7 @@ Task<> LossMaintainer::run_job(std::shared_ptr<Volume> volume) {
   Runtime& runtime = context_.services.runtime;
   AuditHistory& history = histories_[volume->get_id()];
   history = {.volume = volume, .is_busy = true, .incomplete_count = history.incomplete_count};
+  history.start_snapshot_revision = volume->get_loss().get_snapshot_revision();
   const TimePoint start_time = runtime.now();
   if (const Result<> result = co_await maintain_volume(volume, history); !result) {
     runtime.count_event("loss.audit_failed");
@@ -193,9 +208,10 @@ bool LossMaintainer::is_audit_due(const std::shared_ptr<Volume>& volume) {
   LossState& loss = volume->get_loss();
   const wire::VolumeLoss& recorded = loss.get_recorded();
   const bool has_unaccepted_loss = recorded.retained_serial() != 0;
-  if (loss.get_suspects().empty() && !has_unaccepted_loss && recorded.report().accepted_serials().empty() &&
-      recorded.report().unrepairable_serials().empty() && !has_unavailable_data(recorded.report()))
-    return false;
+  const bool has_open_damage =
+      !loss.get_suspects().empty() || has_unaccepted_loss || !recorded.report().accepted_serials().empty() ||
+      !recorded.report().unrepairable_serials().empty() || has_unavailable_data(recorded.report());
+  if (!has_open_damage && !has_lost_blocks(recorded.report())) return false;
   const bool is_serving = volume->get_phase() == Volume::Phase::kServing;
   // Without a write quorum a volume stays in kRecovered, and only an audit lists the addresses of its lost writes.
   const bool is_recovered_with_loss = volume->get_phase() == Volume::Phase::kRecovered && recorded.has_lost_writes();
@@ -209,6 +225,9 @@ bool LossMaintainer::is_audit_due(const std::shared_ptr<Volume>& volume) {
   if (history.end_revision != recorded.revision()) return true;
   if (!history.is_complete)
     return elapsed >= kInterval * (1U << std::min(history.incomplete_count - 1, kMaxBackoffCount));
+  // A new snapshot may have copied blocks that are marked as lost, and a deleted one may have had the last of them.
+  if (history.start_snapshot_revision != loss.get_snapshot_revision()) return true;
+  if (!has_open_damage) return false;
   if (elapsed >= std::max(kRepeatInterval, kPauseRatio * history.duration)) return true;
   if (!is_serving) return !has_unaccepted_loss;
   return !loss.get_suspects().empty();

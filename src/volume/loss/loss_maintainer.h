@@ -20,8 +20,9 @@ class LossMaintainer {
     std::weak_ptr<Volume> volume;
     bool is_busy = false;
     bool was_serving = false;
-    bool is_complete = false;       // It succeeded, and left no work.
-    uint64_t end_revision = 0;      // Of the loss record.
+    bool is_complete = false;   // It succeeded, and left no work.
+    uint64_t end_revision = 0;  // Of the loss record.
+    uint64_t start_snapshot_revision = 0;
     uint32_t incomplete_count = 0;  // The consecutive audits that failed or left work.
     TimePoint end_time;
     Duration duration{};

@@ -19,21 +19,57 @@ Task<Result<>> deliver_report(Volume& volume, wire::ReportLossRequest request) {
   }
 }
 
+// Returns whether the blocks have further ranges. All ranges end at volume_bytes.
+bool append_byte_ranges(const BlockSet& blocks, uint64_t first_offset, uint64_t volume_bytes, int max_range_count,
+                        ByteRanges& ranges) {
+  auto interval = blocks.get_intervals().upper_bound(first_offset / kBlockBytes);
+  if (interval != blocks.get_intervals().begin()) --interval;
+  for (; interval != blocks.get_intervals().end(); ++interval) {
+    const uint64_t offset = std::max(interval->first * kBlockBytes, first_offset);
+    const uint64_t end_offset = std::min(interval->second * kBlockBytes, volume_bytes);
+    if (offset >= end_offset) continue;
+    if (ranges.size() == max_range_count) return true;
+    wire::LossReport::ByteRange& range = *ranges.Add();
+    range.set_offset(offset);
+    range.set_size_bytes(end_offset - offset);
+  }
+  return false;
+}
+
+BlockSet collect_undecided_blocks(const VolumeState& state, const UndecidedBlocks::Entry& tentative) {
+  BlockSet blocks = tentative.blocks;
+  for (const UndecidedBlocks::Entry& entry : state.get_undecided().get_entries()) {
+    for (const auto& [first, end] : entry.blocks.get_intervals()) blocks.add({first, end});
+  }
+  return blocks;
+}
+
 }  // namespace
 
 uint64_t list_byte_ranges(const BlockSet& blocks, uint64_t volume_bytes, ByteRanges& ranges) {
+  append_byte_ranges(blocks, 0, volume_bytes, kMaxListedLostRanges, ranges);
   uint64_t total_bytes = 0;
   for (const auto& [first, end] : blocks.get_intervals()) {
-    const uint64_t offset = first * kBlockBytes;
-    if (offset >= volume_bytes) break;
-    const uint64_t size_bytes = std::min(end * kBlockBytes, volume_bytes) - offset;
-    total_bytes += size_bytes;
-    if (ranges.size() == kMaxListedLostRanges) continue;
-    wire::LossReport::ByteRange& range = *ranges.Add();
-    range.set_offset(offset);
-    range.set_size_bytes(size_bytes);
+    total_bytes += std::min(end * kBlockBytes, volume_bytes) - std::min(first * kBlockBytes, volume_bytes);
   }
   return total_bytes;
+}
+
+Result<wire::ListLossRangesResponse> list_loss_ranges(const LossState& loss,
+                                                      const wire::ListLossRangesRequest& request) {
+  using Request = wire::ListLossRangesRequest;
+  static_assert(Request::LOST == std::to_underlying(LossRangeKind::kLost) &&
+                Request::UNAVAILABLE == std::to_underlying(LossRangeKind::kUnavailable) &&
+                Request::UNDECIDED == std::to_underlying(LossRangeKind::kUndecided));
+  if (!Request::Kind_IsValid(request.kind())) {
+    return make_error(ErrorCode::kInvalidArgument, "range kind {} is unknown", std::to_underlying(request.kind()));
+  }
+  const BlockSet* blocks = loss.get_reported_blocks(static_cast<LossRangeKind>(request.kind()));
+  if (blocks == nullptr) return make_error(ErrorCode::kBusy, "the gateway has not finished the volume's audit");
+  wire::ListLossRangesResponse page;
+  page.set_has_more(append_byte_ranges(*blocks, request.first_offset(), loss.get_volume_bytes(), kLossRangesPerPage,
+                                       *page.mutable_ranges()));
+  return page;
 }
 
 Task<Result<>> send_loss_report(Volume& volume, wire::ReportLossRequest request) {
@@ -67,13 +103,11 @@ wire::UndecidedReport make_undecided_report(const VolumeState& state, const Loss
       journals.insert(stored.journal());
     }
   }
-  UndecidedBlocks undecided = state.get_undecided();
-  undecided.add_entry(tentative.source, tentative.blocks);
-  BlockSet blocks;
-  for (const UndecidedBlocks::Entry& entry : undecided.get_entries()) {
+  for (const UndecidedBlocks::Entry& entry : state.get_undecided().get_entries()) {
     journals.insert(std::to_underlying(entry.source.journal));
-    for (const auto& [first, end] : entry.blocks.get_intervals()) blocks.add({first, end});
   }
+  if (!tentative.blocks.get_intervals().empty()) journals.insert(std::to_underlying(tentative.source.journal));
+  const BlockSet blocks = collect_undecided_blocks(state, tentative);
   wire::UndecidedReport report;
   report.mutable_journals()->Add(journals.begin(), journals.end());
   report.set_size_bytes(list_byte_ranges(blocks, loss.get_volume_bytes(), *report.mutable_ranges()));
@@ -85,6 +119,11 @@ Task<Result<>> report_undecided_blocks(Volume& volume, Adoption adoption, Undeci
   while (true) {
     wire::ReportLossRequest request;
     *request.mutable_undecided() = make_undecided_report(volume.get_state(), volume.get_loss(), adoption, tentative);
+    // Every adoption passes here, so a volume that never had undecided blocks stores no set.
+    if (request.undecided().size_bytes() > 0 || recorded.has_undecided()) {
+      volume.get_loss().set_reported_blocks(LossRangeKind::kUndecided,
+                                            collect_undecided_blocks(volume.get_state(), tentative));
+    }
     if (request.undecided().SerializeAsString() == recorded.undecided().SerializeAsString()) co_return {};
     request.set_revision(recorded.revision());
     CO_RETURN_IF_ERROR(co_await deliver_report(volume, request));

@@ -1,6 +1,7 @@
 // Tells the controller about a volume's lost and undecided blocks.
 #pragma once
 
+#include "protocol/gateway.pb.h"
 #include "protocol/volume_service.pb.h"
 #include "volume/volume.h"
 
@@ -10,6 +11,9 @@ using ByteRanges = google::protobuf::RepeatedPtrField<wire::LossReport::ByteRang
 
 // Adds the first ranges of the blocks, and returns the size of all of them. Both end at volume_bytes.
 uint64_t list_byte_ranges(const BlockSet& blocks, uint64_t volume_bytes, ByteRanges& ranges);
+
+Result<wire::ListLossRangesResponse> list_loss_ranges(const LossState& loss,
+                                                      const wire::ListLossRangesRequest& request);
 
 // One attempt. It fills in the volume and its owner, and applies the reply.
 Task<Result<>> send_loss_report(Volume& volume, wire::ReportLossRequest request);

@@ -9,9 +9,12 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <array>
+#include <memory>
 #include <vector>
 
 #include "base/result.h"
+#include "journal/block_set.h"
 #include "protocol/chunk.h"
 #include "protocol/records.pb.h"
 
@@ -24,6 +27,8 @@ inline bool is_chunk_loss(const Error& error) {
 }
 
 using SerialSet = absl::btree_set<uint64_t>;
+
+enum class LossRangeKind : uint8_t { kLost, kUnavailable, kUndecided };
 
 class LossState {
  public:
@@ -39,6 +44,17 @@ class LossState {
   Error handle_read_error(const ChunkId& id, Error error);
   // The chunks that the next audit must read.
   SerialSet& get_suspects() { return suspects_; }
+
+  // All blocks of this owner's latest report, of which the record has only the first ranges. Null before that report.
+  const BlockSet* get_reported_blocks(LossRangeKind kind) const {
+    return reported_blocks_[std::to_underlying(kind)].get();
+  }
+  void set_reported_blocks(LossRangeKind kind, BlockSet blocks) {
+    reported_blocks_[std::to_underlying(kind)] = std::make_unique<BlockSet>(std::move(blocks));
+  }
+
+  void advance_snapshot_revision(uint64_t revision) { snapshot_revision_ = std::max(snapshot_revision_, revision); }
+  uint64_t get_snapshot_revision() const { return snapshot_revision_; }
 
   // Set from the replay of a journal with lost writes until the controller has recorded that.
   void set_unreported_lost_writes(bool has_lost_writes) { has_unreported_lost_writes_ = has_lost_writes; }
@@ -57,6 +73,8 @@ class LossState {
  private:
   wire::VolumeLoss recorded_;
   uint64_t volume_bytes_ = 0;
+  uint64_t snapshot_revision_ = 0;
+  std::array<std::unique_ptr<BlockSet>, 3> reported_blocks_;  // By LossRangeKind.
   SerialSet suspects_;
   bool has_unreported_lost_writes_ = false;
   uint64_t local_retained_serial_ = 0;

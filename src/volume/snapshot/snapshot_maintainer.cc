@@ -63,6 +63,7 @@ void SnapshotMaintainer::watch_volume(const std::shared_ptr<Volume>& volume, uin
     tasks_.spawn(run_watch(watch));
   }
   watch->announced_revision = std::max(watch->announced_revision, revision);
+  volume->get_loss().advance_snapshot_revision(revision);
   watch->is_notified.set();
 }
 
