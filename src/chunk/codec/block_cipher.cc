@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <cstring>
 #include <memory>
 
 #include "base/units.h"
@@ -21,6 +22,7 @@ using CipherHandle = std::unique_ptr<gcry_cipher_handle, decltype(&gcry_cipher_c
 struct KeySchedule {
   Secret data_secret{};
   CipherHandle handle{nullptr, gcry_cipher_close};
+  CipherHandle inverse_handle{nullptr, gcry_cipher_close};
 };
 
 CipherHandle open_cipher(const DataKey& key, CipherDomain domain) {
@@ -35,15 +37,32 @@ CipherHandle open_cipher(const DataKey& key, CipherDomain domain) {
   return {handle, gcry_cipher_close};
 }
 
-void apply_to_blocks(gcry_cipher_hd_t handle, BlockTweak tweak, Bytes input, uint8_t* output, auto apply_cipher) {
+struct CipherPass {
+  gcry_cipher_hd_t handle = nullptr;
+  decltype(&gcry_cipher_encrypt) function = nullptr;
+
+  void transform_block(Bytes tweak_bytes, const uint8_t* input, uint8_t* output) const {
+    STREW_CHECK(gcry_cipher_setiv(handle, tweak_bytes.data(), tweak_bytes.size()) == 0);
+    STREW_CHECK(function(handle, output, kBlockBytes, input, kBlockBytes) == 0);
+  }
+};
+
+void apply_to_blocks(CipherPass pass, CipherPass inverse_pass, BlockTweak tweak, Bytes input, uint8_t* output) {
   STREW_CHECK(input.size() % kBlockBytes == 0);
   std::array<uint8_t, GCRY_XTS_BLOCK_LEN> tweak_bytes{};
   boost::endian::store_little_u64(tweak_bytes.data(), tweak.serial);
   boost::endian::store_little_u32(&tweak_bytes[8], tweak.owner);
+  // The input is copied, because output may be the same memory, and a guest may change its buffer during a write.
+  alignas(64) thread_local std::array<uint8_t, kBlockBytes> original;
+  alignas(64) thread_local std::array<uint8_t, kBlockBytes> restored;
   for (size_t offset = 0; offset < input.size(); offset += kBlockBytes) {
     boost::endian::store_little_u32(&tweak_bytes[12], tweak.block_index++);
-    STREW_CHECK(gcry_cipher_setiv(handle, tweak_bytes.data(), tweak_bytes.size()) == 0);
-    STREW_CHECK(apply_cipher(handle, output + offset, kBlockBytes, input.data() + offset, kBlockBytes) == 0);
+    std::memcpy(original.data(), input.data() + offset, kBlockBytes);
+    pass.transform_block(tweak_bytes, original.data(), output + offset);
+    inverse_pass.transform_block(tweak_bytes, output + offset, restored.data());
+    if (restored != original) {
+      abort_on_violation("AES-XTS computed a wrong block: this machine's processor or memory is faulty");
+    }
   }
 }
 
@@ -54,17 +73,18 @@ BlockCipher::BlockCipher(const DataKey& key, CipherDomain domain) {
   thread_local std::array<KeySchedule, kDomainNames.size()> schedules;
   KeySchedule& schedule = schedules[std::to_underlying(domain)];
   if (schedule.handle == nullptr || schedule.data_secret != key.secret) {
-    schedule = {key.secret, open_cipher(key, domain)};
+    schedule = {key.secret, open_cipher(key, domain), open_cipher(key, domain)};
   }
   handle_ = schedule.handle.get();
+  inverse_handle_ = schedule.inverse_handle.get();
 }
 
 void BlockCipher::encrypt_blocks(BlockTweak first_tweak, Bytes input, uint8_t* output) const {
-  apply_to_blocks(handle_, first_tweak, input, output, gcry_cipher_encrypt);
+  apply_to_blocks({handle_, gcry_cipher_encrypt}, {inverse_handle_, gcry_cipher_decrypt}, first_tweak, input, output);
 }
 
 void BlockCipher::decrypt_blocks(BlockTweak first_tweak, Bytes input, uint8_t* output) const {
-  apply_to_blocks(handle_, first_tweak, input, output, gcry_cipher_decrypt);
+  apply_to_blocks({handle_, gcry_cipher_decrypt}, {inverse_handle_, gcry_cipher_encrypt}, first_tweak, input, output);
 }
 
 uint64_t BlockCipher::compute_keyed_hash(uint64_t value) const {

@@ -3,6 +3,9 @@
 // XTS needs no nonce: a tweak that repeats, as after a forced recovery, shows only which 16-byte units are equal. It
 // does not detect a wrong key or a changed block, so callers choose the key by its stored ID, and decrypt only blocks
 // that have passed the checksum of their ciphertext.
+//
+// No checksum covers the cipher itself, so each block is transformed back and compared. A mismatch aborts the process
+// before the block is stored or returned, and another gateway takes its volumes over.
 #pragma once
 
 #include <cstdint>
@@ -38,9 +41,10 @@ class BlockCipher {
 
  private:
   gcry_cipher_handle* handle_;
+  gcry_cipher_handle* inverse_handle_;  // A second key schedule, so that the check detects a corrupt one too.
 };
 
-// Checks the cipher against a known answer, because no checksum can show that it has computed a wrong block.
+// Checks the cipher against a known answer, which detects an error that its inverse has too.
 Result<> run_cipher_self_test();
 
 }  // namespace strew
