@@ -17,7 +17,7 @@ from bench.local_cluster import KIB, MIB, open_processes, wait_until
 from cluster_control import CONTROLLERS, get_volume, list_nodes, poll_until
 from guest_steps import (boot_guest, finish_migration, get_disk_bytes, migrate_guest, start_destination,
                          start_migration, try_write, wait_for_owner)
-from known_defect import assert_promise
+from known_defect import assert_promise, mark_known_defect
 from volume_io import make_data, write_volume
 
 DATA = make_data("guest", 16 * MIB)
@@ -168,6 +168,15 @@ def test_guest_keeps_its_data_when_it_reconnects_during_the_migration(cluster, s
     finish_migration(source, destination)
     assert_memory_is_intact(destination)
     assert_promise(try_write(destination, 32 * MIB), "a write on the destination did not succeed")
+
+
+@pytest.mark.long
+@mark_known_defect("QEMU 7.2 discards its dirty log when the socket closes")
+def test_guest_keeps_its_data_when_it_migrates_while_disconnected(cluster, source, destination):
+    read_late_in_migration(source, destination)
+    kill_gateway_and_holder(cluster)
+    finish_migration(source, destination)
+    assert_memory_is_intact(destination)
 
 
 def test_guest_that_migrated_while_disconnected_cannot_write(cluster, source, destination):
