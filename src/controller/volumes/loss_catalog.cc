@@ -191,6 +191,8 @@ bool LossCatalog::accept_loss(const VolumeCatalog::Volume& volume) {
   for (const uint64_t serial : report.lost_serials()) insert_serial(*report.mutable_accepted_serials(), serial);
   report.clear_lost_serials();
   loss.clear_has_lost_writes();
+  // The acceptance marks blocks as lost, which a pending audit would take for those of a snapshot. This serial is last.
+  if (contains_serial(loss.suspect_serials(), kLostWritesSerial)) loss.mutable_suspect_serials()->RemoveLast();
   loss.clear_retained_serial();
   loss.set_revision(loss.revision() + 1);
   runtime_.get_logger().warn("loss_accepted volume={} lost_bytes={}", volume.get_id(), report.lost_bytes());

@@ -1,4 +1,4 @@
-"""Each block of docs/data-loss.md, run twice after a loss with more ranges than the catalog's record and a page hold."""
+"""Each block of docs/data-loss.md, run twice after a loss with more ranges than one page holds."""
 
 import json
 import os
