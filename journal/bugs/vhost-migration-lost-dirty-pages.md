@@ -28,3 +28,17 @@ copy and a kill before the completion gave wrong data.
 
 An independent test of this fix had layer 3 refuse intact guests: one that was paused across a restart, and one whose earlier migration was cancelled without a gateway. The flag is now set only
 when a request runs under the log, and the holder clears it at a cancellation.
+
+## Why layer 3 cannot keep the memory
+
+This is an argument from QEMU's behavior, and nothing more was built. Once the gateway and its holder are both dead, the socket is closed, QEMU frees the log, and the migration can complete
+without any message to a back end. So only something done earlier, or on the destination, could help.
+
+| Option | Why it fails |
+|---|---|
+| The destination's gateway writes the pages again | It would need to know that the guest has not changed or reused each page since. A page that the guest has changed was sent, and a repetition would corrupt it. No back end sees which those are. |
+| Have QEMU read the log before each completion | The protocol has no such request. |
+| Complete no request during a migration | The guest's disk would stop for the whole migration, on every migration. |
+| A further process keeps the socket, such as systemd's descriptor store | This works until that process dies too, so it raises the number of kills and does not remove the case. QEMU would block until a gateway returns, which must then resume the holder's conversation. It is the one option left, and is untried. |
+
+The cause can be removed only in QEMU, by reading the log before it is freed. `test_guest_keeps_its_data_when_it_migrates_while_disconnected` is expected to fail.
