@@ -1,5 +1,6 @@
 """A volume with over 8,192 ranges of undecided blocks takes writes while 10 machines work."""
 
+import json
 import time
 
 from bench.local_cluster import BLOCK_BYTES, GIB, MIB
@@ -11,6 +12,14 @@ from volume_io import assert_content, make_data, try_request, write_volume
 
 # In a batch of 7 blocks nearly every block spans 2 slices, so more of them are undecided.
 BATCH_COUNT, BATCH_BLOCKS = 4000, 7
+
+
+def has_complete_undecided_ranges(cluster):
+    result = cluster.try_command("loss", "list", "--json")
+    return result.returncode == 0 and any(
+        len(loss["undecided_ranges"]) > 1024 and
+        sum(item["size_bytes"] for item in loss["undecided_ranges"]) == loss["undecided_bytes"]
+        for loss in json.loads(result.stdout))
 
 
 def test_volume_with_many_undecided_ranges_takes_writes(start_cluster):
@@ -33,3 +42,4 @@ def test_volume_with_many_undecided_ranges_takes_writes(start_cluster):
         is_written = poll_until(lambda: try_request(write_volume, cluster, "volume", new_data, offset, "gateway1"), 40)
         assert_promise(is_written, f"writes at offset {offset} keep failing")
         assert_content(cluster.get_uri("volume", "gateway1"), [new_data], offset)
+    assert poll_until(lambda: has_complete_undecided_ranges(cluster), 20)
