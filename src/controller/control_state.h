@@ -61,7 +61,7 @@ struct ControlState {
   LeaderStore store;
   DiskTable disks;
   DiskRegistry registry;
-  LogReplicator replicator{runtime, rpc, store, registry, nodes};
+  LogReplicator replicator{runtime, rpc, store, registry};
   StateVerifier verifier{runtime, store, replicator};
   HolderManager holders{runtime, store, registry, disks, nodes, replicator};
   GatewayKeyTable gateway_keys{runtime, store};

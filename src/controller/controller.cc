@@ -113,6 +113,8 @@ class Controller::State {
     if constexpr (std::is_same_v<Request, wire::NodeHeartbeatRequest>) {
       may_resign_ = true;
       if (validate_heartbeat(request)) nodes_.record_heartbeat(request);
+    } else if constexpr (std::is_same_v<Request, wire::GatewayHeartbeatRequest>) {
+      nodes_.record_gateway_heartbeat(request.journal());
     } else if constexpr (std::is_same_v<Request, wire::ApiRequest>) {
       if (api::is_recovery_request(request)) return handle_recovery_request(std::move(request));
     }

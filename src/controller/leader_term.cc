@@ -42,14 +42,6 @@ std::optional<MachineId> find_recorded_machine(const DiskRegistry& registry,
   return std::nullopt;
 }
 
-// It must not replace an original whose machine is only restarting.
-bool is_added_stale_copy(const DiskRegistry::Machine* sender, const DiskRegistry::DiskReport& report,
-                         const DiskRegistry::Disk& original) {
-  const uint64_t generation = report.has_start_generation() ? report.start_generation() : report.generation();
-  return sender != nullptr && !original.is_failed() && generation < original.progress.generation() &&
-         std::ranges::count(sender->record.added_devices(), report.path(), &wire::AddedDevice::path) != 0;
-}
-
 // They show the operator which processes an unverified leader waits for.
 bool is_diagnostic_query(const wire::ApiRequest& request) {
   const std::set<std::string_view> paths = {"/v1/machines", "/v1/disks",       "/v1/gateways",
@@ -168,13 +160,17 @@ bool LeaderTerm::is_new_cluster() const {
 }
 
 Task<Result<>> LeaderTerm::wait_for_verified_state(const wire::ApiRequest& request) {
-  if (classify_request(request) == RequestKind::kStatus || api::is_recovery_request(request)) co_return {};
+  if (classify_request(request) == RequestKind::kStatus) co_return {};
+  // A recovery gives up the holders that do not answer. Without holders, it would only start the same wait again.
+  const bool is_recovery = api::is_recovery_request(request);
+  if (is_recovery && (!has_map() || !state_.store.get_holders().disks().empty())) co_return {};
   if (has_map()) {
     if (is_diagnostic_query(request)) co_return {};
     const bool is_verified = co_await state_.verifier.get_verified_event().wait(runtime_.now() + kHolderQuorumTimeout);
     CO_RETURN_IF_ERROR(state_.store.check_current());
     if (is_verified) co_return {};
-    co_return make_error(ErrorCode::kUnavailable, "{}", state_.verifier.describe_missing_proof());
+    co_return make_error(is_recovery ? ErrorCode::kConflict : ErrorCode::kUnavailable, "{}",
+                         state_.verifier.describe_missing_proof());
   }
   if (is_new_cluster()) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "etcd holds no cluster that the nodes have joined: see `strew status`");
@@ -210,7 +206,18 @@ Task<Result<>> LeaderTerm::load(Task<Result<DecodedState>> read_state) {
   CO_RETURN_IF_ERROR(co_await state_.trash.load());
   CO_RETURN_IF_ERROR(co_await state_.journals.load());
   CO_RETURN_IF_ERROR(co_await state_.unreported_gateways.load());
-  co_return co_await state_.placement.load(std::move(decoded.map));
+  CO_RETURN_IF_ERROR(co_await state_.placement.load(std::move(decoded.map)));
+  co_return co_await withdraw_unconfirmed_addresses();
+}
+
+Task<Result<>> LeaderTerm::withdraw_unconfirmed_addresses() {
+  CO_ASSIGN_OR_RETURN(const auto records,
+                      co_await state_.store.load<stored::UnconfirmedAddresses>(std::string(kUnconfirmedAddressesKey)));
+  if (records.empty()) co_return {};
+  for (const uint32_t id : records.front().machines()) state_.registry.clear_address(MachineId{id});
+  for (const uint64_t id : records.front().journals()) state_.journals.withdraw_address(JournalId{id});
+  state_.store.stage_erase(kUnconfirmedAddressesKey);
+  co_return {};
 }
 
 Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::handle(wire::NodeHeartbeatRequest& request) {
@@ -225,13 +232,17 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::handle(wire::NodeHeartbeat
 Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::NodeHeartbeatRequest& request) {
   CO_RETURN_IF_ERROR(validate_heartbeat(request));
   CO_RETURN_IF_ERROR(check_cluster_id(request));
+  co_await copy_filter_.probe_originals(request);
+  CO_RETURN_IF_ERROR(copy_filter_.refuse_copies(request));
   CO_RETURN_IF_ERROR(check_control_version(request));
-  CO_RETURN_IF_ERROR(co_await delay_registration(request));
+  state_.replicator.record_disk_addresses(request);
+  if (!state_.verifier.is_verified()) {
+    CO_RETURN_IF_ERROR(co_await delay_registration(request));
+    CO_RETURN_IF_ERROR(copy_filter_.refuse_copies(request));  // An original may have returned meanwhile.
+  }
   for (DiskRegistry::DiskReport& disk : *request.mutable_disks()) {
     disk.set_failure(truncate_text(disk.failure(), kMaxFailureBytes));
   }
-  drop_cloned_disks(request);
-  // Evaluated again, because the delay and the dropped disks can each end the need to register.
   const bool is_registration = state_.registry.is_registration(request);
   Semaphore::Permit registration_slot;
   if (is_registration) {
@@ -317,30 +328,13 @@ Result<> LeaderTerm::check_control_version(const wire::NodeHeartbeatRequest& req
 // A term on a rolled-back etcd would give a new disk an ID that is in use. It would also accept a rolled-back disk,
 // which then advances its generation, so that the restored etcd could no longer detect that rollback.
 Task<Result<>> LeaderTerm::delay_registration(const wire::NodeHeartbeatRequest& request) {
-  if (state_.verifier.is_verified() || !has_map() || !state_.registry.is_registration(request)) co_return {};
-  // The machine counts already, because every machine may be registering.
-  if (const std::optional<MachineId> machine = find_recorded_machine(state_.registry, request)) {
-    state_.verifier.add_checked_machine(*machine);
-  }
+  // The machine counts before any wait, because every machine may be waiting for the proof.
+  const std::optional<MachineId> machine = find_recorded_machine(state_.registry, request);
+  if (machine && has_map()) state_.verifier.add_checked_machine(*machine);
+  if (!has_map() || !state_.registry.is_registration(request)) co_return {};
   runtime_.count_event("controller.verification_awaited");
   if (co_await state_.verifier.get_verified_event().wait(runtime_.now() + kAdmissionTimeout)) co_return {};
   co_return make_error(ErrorCode::kUnavailable, "{}", state_.verifier.describe_missing_proof());
-}
-
-// A UUID that another machine still reports as working is a copy of that disk, or has just been moved.
-void LeaderTerm::drop_cloned_disks(wire::NodeHeartbeatRequest& request) {
-  const DiskRegistry::Machine* sender = state_.registry.find_machine(request);
-  for (DiskRegistry::DiskReport& report : *request.mutable_disks()) {
-    const DiskRegistry::Disk* disk = state_.registry.find_disk(report.uuid());
-    if (disk == nullptr || disk->record.is_removed()) continue;
-    if (!state_.detector.is_disk_present(disk->get_id()) && !is_added_stale_copy(sender, report, *disk)) continue;
-    const std::string& disk_machine = state_.disks.get_machine(disk->get_machine()).name;
-    if (sender != nullptr && sender->record.id() == disk->record.machine()) continue;
-    runtime_.count_event("controller.cloned_disk_refused");
-    report.clear_uuid();
-    report.set_failure(
-        fmt::format("it has the UUID of disk {}, which is in use on machine {}", disk->get_id(), disk_machine));
-  }
 }
 
 // Start IDs have no order, so only the node itself can tell a restart from a late heartbeat of a dead process.
@@ -351,7 +345,6 @@ Task<Result<Semaphore::Permit>> LeaderTerm::verify_registration(const wire::Node
     return machine != nullptr ? machine->record.start_id() : 0;
   };
   const uint64_t previous_start_id = get_start_id();
-  CO_RETURN_IF_ERROR(state_.detector.check_identity_is_unused(request));
   const auto reply = co_await rpc_.call(kProbeNode, request.address(), {}, {.timeout = kRegistrationProbeTimeout});
   if (!reply) {
     co_return make_error(ErrorCode::kConflict,

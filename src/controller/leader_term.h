@@ -14,6 +14,7 @@
 
 #include "base/scope_exit.h"
 #include "controller/control_state.h"
+#include "controller/membership/copy_filter.h"
 #include "controller/request_admission.h"
 #include "controller/standby.h"
 #include "protocol/api_service.pb.h"
@@ -110,11 +111,11 @@ class LeaderTerm {
   Task<Result<>> delay_registration(const wire::NodeHeartbeatRequest& request);
   Task<> load_and_tick(Task<Result<DecodedState>> read_state);
   Task<Result<>> load(Task<Result<DecodedState>> read_state);
+  Task<Result<>> withdraw_unconfirmed_addresses();
   Task<Result<wire::NodeHeartbeatResponse>> apply_heartbeat(wire::NodeHeartbeatRequest& request);
   Result<> check_control_version(const wire::NodeHeartbeatRequest& request);
   Task<Result<Semaphore::Permit>> verify_registration(const wire::NodeHeartbeatRequest& request);
   void restore_active_version(ClusterVersion known_version);
-  void drop_cloned_disks(wire::NodeHeartbeatRequest& request);
 
   Task<Result<wire::NodeHeartbeatResponse>> handle(wire::NodeHeartbeatRequest& request);
   Task<Result<wire::SyncDataKeysResponse>> handle(const wire::SyncDataKeysRequest& request);
@@ -141,6 +142,7 @@ class LeaderTerm {
   RpcClient& rpc_;
   const uint64_t initial_control_version_;
   ControlState state_;
+  CopyFilter copy_filter_{runtime_, state_.store, state_.registry, state_.detector};
   Duration duration_without_holders_{};
   RequestAdmission admission_{runtime_};
   Event has_enough_machines_;

@@ -102,9 +102,12 @@ wire::NodeHeartbeatRequest HeartbeatSender::make_request(const std::string& clus
   absl::btree_set<JournalId> renewed_journals;
   for (const auto& disk : disks_.get_disks()) {
     if (belongs_to_other_cluster(*disk, cluster_id)) continue;
-    disk->fill_heartbeat(*request.add_disks());
-    if (disk->find_superblock() != nullptr) {
-      request.set_control_version(std::max(request.control_version(), disk->get_control_version()));
+    wire::NodeHeartbeatRequest::Disk& report = *request.add_disks();
+    disk->fill_heartbeat(report);
+    if (const Superblock* superblock = disk->find_superblock()) {
+      report.set_control_version(disk->get_control_version());
+      request.set_control_version(std::max(request.control_version(), report.control_version()));
+      if (disk->is_opening()) report.set_start_generation(superblock->generation);
     }
     if (!disk->check_open()) continue;
     for (const JournalId journal :

@@ -18,6 +18,10 @@ inline constexpr size_t kHolderReadQuorum = kHolderCount - kHolderWriteQuorum + 
 // The most for which two read quorums intersect. The write quorum grows with the holders, so that any 7 may be down.
 inline constexpr size_t kMaxHolderCount = 2 * kHolderReadQuorum - 1;
 inline constexpr size_t kMaxControlRecordBytes = 3 * kMiB;
+// An idle leader learns this soon that a holder has restarted, failed or been fenced.
+inline constexpr Duration kSessionCheckInterval = 500ms;
+// A holder accepts no writer of another history until this long after its leader's last append or session check.
+inline constexpr Duration kLiveLeaderTimeout = 2 * kSessionCheckInterval + 100ms;
 
 bool is_before(const wire::ControlPosition& first, const wire::ControlPosition& second);
 bool is_same_position(const wire::ControlPosition& first, const wire::ControlPosition& second);

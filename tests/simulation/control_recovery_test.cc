@@ -248,6 +248,45 @@ TEST_F(ControlRecoveryTest, ForcedRecoveryReplacesHoldersThatWillNotReturn) {
   expect_whole_cluster();
 }
 
+TEST_F(ControlRecoveryTest, ForcedRecoveryWithTooFewNodesStartsOneEpoch) {
+  for (size_t index = 4; index < cluster.get_settings().machine_count; ++index) cluster.crash(cluster.get_node(index));
+  restart_controllers(cluster.get_metadata().take_snapshot());
+  EXPECT_THAT(is_success(run_recovery(true)).message(), HasSubstr("until 5 machines have reported; 4 have"));
+  EXPECT_EQ(simulator.get_event_count("control_recovery.completed"), 1);
+  cluster.start_all();
+  expect_whole_cluster();
+}
+
+// The registrations of the restarted nodes reach etcd, and get no reply.
+TEST_F(ControlRecoveryTest, ForcedRecoveryCountsNodesThatAwaitTheirFirstReply) {
+  const std::vector<ClusterMember*> holders = list_holder_nodes();
+  for (ClusterMember& node : cluster.list_members(ClusterMember::Role::kNode)) cluster.crash(node);
+  for (ClusterMember& node : cluster.list_members(ClusterMember::Role::kNode)) {
+    if (std::ranges::find(holders, &node) - holders.begin() >= 8) cluster.start(node);
+  }
+  simulator.run_for(3s);
+  ASSERT_TRUE(is_success(run_recovery(true)));
+  EXPECT_EQ(simulator.get_event_count("control_recovery.completed"), 1);
+  cluster.start_all();
+  expect_whole_cluster();
+}
+
+TEST_F(ControlRecoveryTest, StartWithBlankDisksNeedsNoRecoveryOnceTheOriginalsAreBack) {
+  std::vector<SimulatedDisk*> original_disks;
+  for (ClusterMember& node : cluster.list_members(ClusterMember::Role::kNode)) {
+    original_disks.push_back(&SimulatedCluster::get_disk(node, 0));
+    cluster.replace_disk(node, 0);
+  }
+  cluster.start_all();
+  simulator.run_for(8s);
+  for (size_t index = 0; index < original_disks.size(); ++index) {
+    cluster.crash(cluster.get_node(index));
+    cluster.get_node(index).process.attach_disk(SimulatedCluster::get_disk_path(0), *original_disks[index]);
+  }
+  cluster.start_all();
+  expect_whole_cluster();
+}
+
 TEST_F(ControlRecoveryTest, RecoveryThatIsInterruptedAtEachStepIsRepeated) {
   for (const char* step : {"control_recovery.holders_fenced", "control_recovery.state_read",
                            "control_recovery.batch_written", "control_recovery.completed"}) {

@@ -10,12 +10,12 @@ from pathlib import Path
 
 import pytest
 
-from bench.fault_injection import kill_and_restart, partition_network
+from bench.fault_injection import kill_and_restart, partition_network, pause_processes
 from bench.load_generator import MIXED_LOAD, LoadGenerator
 from bench.local_cluster import MIB, wait_until
 from cluster_image import describe_content, reserve_restored_ports, restore_image, run_etcdctl
 from inspection import find_log_events, get_used_bytes, wait_for_disk_state, wait_for_problem
-from support import assert_fully_redundant, create_filled_load, run_in_background
+from support import assert_fully_redundant, create_filled_load, run_in_background, run_tool
 from volume_content import hash_snapshot
 
 ETCD_MEMBERS = ["etcd0", "etcd1", "etcd2"]
@@ -185,6 +185,32 @@ def test_interrupted_recovery_in_mid_rebuild_is_repeated_and_the_rebuild_continu
     cluster.run_command("recover")
     load.verify_volumes()
     assert_fully_redundant(cluster)
+
+
+def test_rehearsal_as_in_the_manual_opens_the_copied_data_and_leaves_production_alone(start_cluster):
+    production, staging = start_cluster(gateway_count=1), start_cluster(gateway_count=1)
+    load = create_filled_load(production, 1, 4 * MIB)
+    production.run_command("snapshot", "create", "volume0", "first")
+    expected_hash = hash_snapshot(production, "volume0", "first")
+    assert_fully_redundant(production)
+
+    # The staging cluster keeps only its config and its own key.
+    staging_processes = list(staging.get_pids())
+    staging.kill_processes(staging_processes)
+    erase_directories(staging, [*staging_processes, "run"])
+    nodes = [f"node{index}" for index in range(12)]
+    with pause_processes(production, nodes):
+        run_tool("cp", "-a", "--sparse=always", *(production.directory / node for node in nodes), staging.directory)
+    production.run_command("volume", "create", "later", "--size", MIB)
+    staging.start_processes(name for name in staging_processes if name != "node11")
+    staging.run_command("recover")
+    assert hash_snapshot(staging, "volume0", "first") == expected_hash
+    staging.run_command("volume", "delete", "volume0", "--force", "--permanent")
+
+    production.run_command("volume", "create", "last", "--size", MIB)
+    assert [volume["name"] for volume in production.query_list("volume", "list")] == ["last", "later", "volume0"]
+    load.verify_volumes()
+    assert_fully_redundant(production)
 
 
 def test_cluster_of_the_first_release_gains_holders_by_itself(strew_binary, data_directory):

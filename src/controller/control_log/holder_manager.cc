@@ -49,7 +49,10 @@ Task<Result<>> HolderManager::run() {
     replicator_.set_targets(targets);
     const auto has_copy = [&](const std::string& disk) { return replicator_.has_copy(disk); };
     const auto is_ready = [&](const std::string& disk) { return current.contains(disk) || has_copy(disk); };
-    if (planned != current && std::ranges::all_of(planned, is_ready) &&
+    // Otherwise the change would reach etcd and wait there, and the state would depend on both sets from then on.
+    const auto count_copy = [&](const std::string& disk) { return has_copy(disk) ? 1 : 0; };
+    const bool can_complete = current.empty() || get_write_quorum_value(store_.get_holders(), count_copy) != 0;
+    if (planned != current && can_complete && std::ranges::all_of(planned, is_ready) &&
         std::cmp_greater_equal(std::ranges::count_if(planned, has_copy), kHolderReadQuorum)) {
       runtime_.count_event(current.empty() ? "control_log.holders_created" : "control_log.holders_replaced");
       runtime_.get_logger().info("control_log_holders_changed holder_count={} added_count={}", planned.size(),
@@ -113,7 +116,10 @@ void HolderManager::drop_unused_copies() {
   next_drop_time_ = runtime_.now() + kDropInterval;
   for (const auto& [address, node] : directory_.list_nodes()) {
     for (const std::string& disk : node.control_log_disks) {
-      if (registry_.find_disk(disk) == nullptr || replicator_.find_progress(disk) != nullptr) continue;
+      const DiskRegistry::Disk* record = registry_.find_disk(disk);
+      if (record == nullptr || replicator_.find_progress(disk) != nullptr) continue;
+      // Another address has a copy of the disk, whose log may be that of another history.
+      if (disks_.get_machine(record->get_machine()).address != address) continue;
       drops_.spawn(replicator_.drop_copy(address, disk));
     }
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "controller/control_log/log_replicator.h"
+#include "controller/control_log/node_directory.h"
 
 namespace strew {
 

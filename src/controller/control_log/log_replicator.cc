@@ -2,6 +2,7 @@
 
 #include "controller/control_log/record_stream.h"
 #include "protocol/control_epoch.h"
+#include "protocol/control_lineage.h"
 #include "protocol/control_log.h"
 #include "protocol/control_log_methods.h"
 
@@ -10,8 +11,6 @@ namespace {
 
 constexpr Duration kHolderTimeout = 5s;
 constexpr Duration kReopenDelay = 100ms;
-// An idle leader learns this soon that a holder has restarted, failed or been fenced.
-constexpr Duration kSessionCheckInterval = 500ms;
 constexpr uint64_t kMinCompactedBytes = 256 * kKiB;
 
 uint64_t get_compaction_threshold_bytes(const StateImage& image) {
@@ -33,18 +32,30 @@ bool is_unfinished_recovery(const wire::ControlWriter& writer, uint64_t leader_t
 
 }  // namespace
 
-LogReplicator::LogReplicator(Runtime& runtime, RpcClient& rpc, LeaderStore& store, const DiskRegistry& registry,
-                             NodeDirectory& directory)
-    : runtime_(runtime), rpc_(rpc), store_(store), registry_(registry), directory_(directory) {
+LogReplicator::LogReplicator(Runtime& runtime, RpcClient& rpc, LeaderStore& store, const DiskRegistry& registry)
+    : runtime_(runtime), rpc_(rpc), store_(store), registry_(registry) {
   writer_.set_term(store.get_term());
   writer_.set_id(runtime.generate_random());
 }
 
 void LogReplicator::set_targets(const std::set<std::string>& disks) {
+  writer_.set_history_id(get_term_history(writer_.term(), read_lineage(store_.get_state().image)).id);
   std::erase_if(targets_, [&](const auto& entry) { return !disks.contains(entry.first); });
   for (const std::string& disk : disks) {
     const auto [entry, is_new] = targets_.try_emplace(disk, runtime_);
-    if (is_new) entry->second.scope.spawn(run_target(disk, entry->second.progress));
+    if (is_new) entry->second.scope.spawn(run_target(disk, entry->second));
+  }
+}
+
+void LogReplicator::record_disk_addresses(const wire::NodeHeartbeatRequest& request) {
+  for (const DiskRegistry::DiskReport& report : request.disks()) {
+    const auto entry = targets_.find(report.uuid());
+    if (entry == targets_.end() || !report.failure().empty()) continue;
+    Target& target = entry->second;
+    target.reported_address = request.address();
+    if (target.address == request.address()) continue;
+    target.scope.cancel_all();
+    target.scope.spawn(run_target(entry->first, target));
   }
 }
 
@@ -75,12 +86,17 @@ Task<Result<>> LogReplicator::drop_copy(std::string address, std::string disk) {
   co_return {};
 }
 
-Task<> LogReplicator::run_target(std::string disk, Progress& progress) {
-  for (uint64_t attempt = 0; store_.check_current(); ++attempt) {
-    const std::string address = choose_address(disk, attempt);
-    const Error error = (co_await run_session(address, disk, progress)).error();
+Task<> LogReplicator::run_target(std::string disk, Target& target) {
+  Progress& progress = target.progress;
+  const auto forget_session = [&] {
     progress.copied_version = 0;
     progress.is_appending = false;
+  };
+  for (forget_session(); store_.check_current();) {
+    target.address = target.reported_address.empty() ? find_recorded_address(disk) : target.reported_address;
+    const std::string address = target.address;
+    const Error error = (co_await run_session(address, disk, progress)).error();
+    forget_session();
     progress.failure = error.message;
     if (!progress.failing_since) progress.failing_since = runtime_.now();
     progress_changed_.notify_all();
@@ -94,11 +110,9 @@ Task<> LogReplicator::run_target(std::string disk, Progress& progress) {
   }
 }
 
-// A node cannot register a new address without the holders, and a heartbeat may be a dead process's, so both are tried.
-std::string LogReplicator::choose_address(const std::string& disk, uint64_t attempt) {
+std::string LogReplicator::find_recorded_address(const std::string& disk) const {
   const DiskRegistry::Disk* record = registry_.find_disk(disk);
-  std::string address = record == nullptr ? "" : registry_.get_machines().at(record->get_machine()).record.address();
-  return attempt % 2 == 0 ? directory_.find_address(disk).value_or(address) : address;
+  return record == nullptr ? "" : registry_.get_machines().at(record->get_machine()).record.address();
 }
 
 Task<Result<wire::ControlLogStatus>> LogReplicator::open_session(const std::string& address, const std::string& disk,

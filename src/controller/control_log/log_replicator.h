@@ -3,6 +3,7 @@
 // Invariants:
 // - Each holder has its own task, with one append in flight, so a slow holder delays no other.
 // - Nothing is copied before this term has committed, which it does only once its state is proved current.
+// - A holder is contacted at its recorded address, or at that of a heartbeat which was not refused as a copy's.
 // - A holder that is ahead of etcd, or in a later epoch, makes the store outdated. The fence of an unfinished
 //   recovery does so only if the other holders are no read quorum.
 #pragma once
@@ -11,7 +12,6 @@
 #include <set>
 #include <string>
 
-#include "controller/control_log/node_directory.h"
 #include "controller/membership/disk_registry.h"
 #include "rpc/client.h"
 #include "runtime/task_scope.h"
@@ -33,11 +33,13 @@ class LogReplicator {
     std::string failure;
   };
 
-  LogReplicator(Runtime& runtime, RpcClient& rpc, LeaderStore& store, const DiskRegistry& registry,
-                NodeDirectory& directory);
+  LogReplicator(Runtime& runtime, RpcClient& rpc, LeaderStore& store, const DiskRegistry& registry);
 
   // Copies to these disks, by UUID, and to no others.
   void set_targets(const std::set<std::string>& disks);
+  // Follows the holders that have moved, which cannot register before the state is proved current.
+  // Precondition: the request has no copies of disks, and its sender is no copy of a machine.
+  void record_disk_addresses(const wire::NodeHeartbeatRequest& request);
   // Returns null unless the disk is a target.
   const Progress* find_progress(const std::string& disk) const;
   bool has_copy(const std::string& disk) const;
@@ -52,11 +54,13 @@ class LogReplicator {
     explicit Target(Runtime& runtime) : scope(runtime) {}
 
     Progress progress;
+    std::string address;           // Of the current attempt.
+    std::string reported_address;  // Empty until a heartbeat has the disk.
     TaskScope scope;
   };
 
-  Task<> run_target(std::string disk, Progress& progress);
-  std::string choose_address(const std::string& disk, uint64_t attempt);
+  Task<> run_target(std::string disk, Target& target);
+  std::string find_recorded_address(const std::string& disk) const;
   Task<Result<wire::ControlLogStatus>> open_session(const std::string& address, const std::string& disk,
                                                     Progress& progress);
   void check_recovery_fences(const wire::ControlWriter& fence);
@@ -68,7 +72,6 @@ class LogReplicator {
   RpcClient& rpc_;
   LeaderStore& store_;
   const DiskRegistry& registry_;
-  NodeDirectory& directory_;
   wire::ControlWriter writer_;
   Condition progress_changed_;
   Semaphore compaction_slots_{2};  // So that the other holders form a quorum at full speed.

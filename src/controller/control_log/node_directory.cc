@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kEntryLifetime = 10s;
 constexpr size_t kMaxNodeCount = 65'536;
+constexpr size_t kMaxJournalCount = 262'144;
 
 }  // namespace
 
@@ -25,15 +26,14 @@ const std::map<std::string, NodeDirectory::Entry>& NodeDirectory::list_nodes() {
   return entries_;
 }
 
-std::optional<std::string> NodeDirectory::find_address(const std::string& disk) {
-  std::optional<std::string> latest_address;
-  TimePoint latest_time = TimePoint::min();
-  for (const auto& [address, entry] : list_nodes()) {
-    if (!entry.control_log_disks.contains(disk) || entry.reported_at < latest_time) continue;
-    latest_address = address;
-    latest_time = entry.reported_at;
-  }
-  return latest_address;
+void NodeDirectory::record_gateway_heartbeat(uint64_t journal) {
+  if (gateway_report_times_.size() >= kMaxJournalCount) gateway_report_times_.clear();
+  gateway_report_times_[journal] = runtime_.now();
+}
+
+bool NodeDirectory::has_gateway_reported(uint64_t journal) const {
+  const auto entry = gateway_report_times_.find(journal);
+  return entry != gateway_report_times_.end() && entry->second + kEntryLifetime >= runtime_.now();
 }
 
 }  // namespace strew

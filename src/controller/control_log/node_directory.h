@@ -1,9 +1,10 @@
-// What the nodes' latest heartbeats say, whether or not a leader accepted them. It needs no control state, so it finds
-// holders that have moved before they can register, and all of them when etcd is empty.
+// What the latest heartbeats say, whether or not a leader accepted them. It needs no control state, so it finds the
+// holders when etcd is empty.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 
@@ -28,12 +29,14 @@ class NodeDirectory {
   void record_heartbeat(const wire::NodeHeartbeatRequest& request);
   // Returns the nodes that have reported in the last few seconds, by address.
   const std::map<std::string, Entry>& list_nodes();
-  // Returns the address of the node that last reported a control log on the disk.
-  std::optional<std::string> find_address(const std::string& disk);
+  void record_gateway_heartbeat(uint64_t journal);
+  // Returns whether the journal's gateway has reported in the last few seconds.
+  bool has_gateway_reported(uint64_t journal) const;
 
  private:
   Runtime& runtime_;
   std::map<std::string, Entry> entries_;
+  absl::flat_hash_map<uint64_t, TimePoint> gateway_report_times_;  // By journal.
 };
 
 }  // namespace strew

@@ -64,6 +64,7 @@ std::optional<wire::ControlRecord> RecordStream::make_record(const StoredState& 
   if (has_checkpoint_ && pending_keys_.empty()) {
     *record.mutable_position() = position;
     *record.mutable_holders() = read_holders(state.image);
+    *record.mutable_lineage() = read_lineage(state.image);
   }
   return record;
 }

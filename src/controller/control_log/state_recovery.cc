@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "controller/control_log/history_check.h"
 #include "controller/control_log/record_stream.h"
 #include "controller/store/version_1_check.h"
 #include "protocol/control_epoch.h"
+#include "protocol/control_lineage.h"
 #include "protocol/control_log.h"
 #include "protocol/control_log_methods.h"
 #include "runtime/task_scope.h"
@@ -16,14 +18,9 @@ namespace {
 
 // Every running node sends two heartbeats in this time.
 constexpr Duration kDiscoveryPeriod = 1200ms;
+static_assert(kDiscoveryPeriod > kLiveLeaderTimeout, "the term that has just ended is no live leader");
 constexpr Duration kStatusTimeout = 3s;
 constexpr Duration kSegmentReadTimeout = 20s;
-
-struct HolderCopy {
-  std::string address;
-  std::string disk;
-  wire::ControlLogStatus status;
-};
 
 class StateRecovery {
  public:
@@ -45,6 +42,7 @@ class StateRecovery {
     wire::ControlWriter writer;
     writer.set_term((get_control_epoch(get_max_term()) + 1) * kControlEpochStride);
     writer.set_id(runtime_.generate_random());
+    writer.set_history_id(writer.id());
     writer.set_max_fenced_term(get_max_term());
     co_await open_copies(writer);
     CO_RETURN_IF_ERROR(check_copies());
@@ -62,6 +60,10 @@ class StateRecovery {
     CO_RETURN_IF_ERROR(preserve_active_version(image));
     // Without a quorum, the next leader could neither verify its state nor replace the holders.
     if (!has_quorum(read_holders(image))) image.set_value(make_state_key(kHoldersKey), std::nullopt);
+    wire::ControlLineage lineage = read_lineage(image);
+    add_recovery(lineage, writer, source);
+    image.set_value(make_state_key(kLineageKey), encode_stored_value(lineage));
+    CO_RETURN_IF_ERROR(co_await record_unconfirmed_addresses(image));
     CO_RETURN_IF_ERROR(co_await store_.replace_state(image, source, writer.term()));
     runtime_.count_event("control_recovery.completed");
     runtime_.get_logger().warn("control_state_recovered epoch={} control_version={} key_count={} holder_count={}",
@@ -81,6 +83,23 @@ class StateRecovery {
       image.set_value(make_state_key(kClusterIdKey), encode_stored_value(cluster));
     }
     return check_controller_version(runtime_, std::max(cluster.active_version(), kFirstClusterVersion));
+  }
+
+  // It is one key, so that a forced recovery from etcd stays one transaction. An earlier leader would not restore them.
+  Task<Result<>> record_unconfirmed_addresses(StateImage& image) {
+    if (read_cluster(image).active_version() < kSecondClusterVersion) co_return {};
+    CO_ASSIGN_OR_RETURN(const auto machines, co_await decode_records<stored::Machine>(image, kMachinePrefix));
+    CO_ASSIGN_OR_RETURN(const auto journals, co_await decode_records<wire::JournalRecord>(image, kJournalPrefix));
+    const auto& nodes = directory_.list_nodes();
+    stored::UnconfirmedAddresses unconfirmed;
+    for (const stored::Machine& machine : machines) {
+      if (!nodes.contains(machine.address())) unconfirmed.add_machines(machine.id());
+    }
+    for (const wire::JournalRecord& journal : journals) {
+      if (!directory_.has_gateway_reported(journal.id())) unconfirmed.add_journals(journal.id());
+    }
+    image.set_value(make_state_key(kUnconfirmedAddressesKey), encode_stored_value(unconfirmed));
+    co_return {};
   }
 
   // Chooses the cluster that most nodes belong to.
@@ -133,6 +152,15 @@ class StateRecovery {
            (copies_.empty() || is_before(copies_.front().status.position(), store_.get_position()));
   }
 
+  wire::ControlLogStatus get_source_status() const {
+    if (!is_etcd_newest()) return copies_.front().status;
+    wire::ControlLogStatus status;
+    *status.mutable_position() = store_.get_position();
+    *status.mutable_holders() = store_.get_holders();
+    *status.mutable_lineage() = read_lineage(store_.get_state().image);
+    return status;
+  }
+
   wire::ControlPosition get_source_position() const {
     return is_etcd_newest() ? store_.get_position() : copies_.front().status.position();
   }
@@ -147,6 +175,12 @@ class StateRecovery {
     if (copies_.empty() && !is_etcd_newest()) {
       return make_error(ErrorCode::kConflict, "no running node has a copy of the control state: start the nodes");
     }
+    for (const HolderCopy& copy : copies_) {
+      if (!copy.status.has_live_leader()) continue;
+      return make_error(ErrorCode::kConflict, "the node at {} follows a live leader of term {}: stop the other etcd",
+                        copy.address, copy.status.writer().term());
+    }
+    RETURN_IF_ERROR(check_single_history(get_source_status(), copies_));
     if (!is_forced_ && !has_quorum(copies_.front().status.holders())) {
       const std::set<std::string> disks = list_holder_disks(copies_.front().status.holders());
       return make_error(ErrorCode::kConflict,

@@ -4,7 +4,10 @@
 // - The state is read only after a read quorum of its holders has durably accepted a new epoch. So it has every change
 //   that a leader acted on, and no earlier leader can act again.
 // - etcd is marked from the first write to the last, so an interrupted recovery is never taken for a whole state.
-// - Journals are not touched, so running gateways keep their volumes.
+// - Journals are not fenced, so running gateways keep their volumes.
+// - A state never replaces another history that has been in use, with or without force.
+// - The disks may be copies, and the recorded addresses those of the running original. So the next leader uses no
+//   address from which nothing has reported.
 #pragma once
 
 #include "controller/control_log/node_directory.h"

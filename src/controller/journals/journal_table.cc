@@ -14,7 +14,6 @@
 namespace strew {
 namespace {
 
-constexpr char kJournalPrefix[] = "journal/";
 constexpr char kGatewayPrefix[] = "gateway/";
 constexpr char kLossPrefix[] = "possible-loss/";
 constexpr char kCountersKey[] = "counter/journal";
@@ -242,6 +241,7 @@ Result<wire::GatewayHeartbeatResponse> JournalTable::apply_gateway_heartbeat(wir
                              journal->report->nbd_address() == request.nbd_address() &&
                              journal->report->nvme_address() == request.nvme_address();
   journal->heartbeat_at = detector_.get_observed_time();
+  if (!journal->record.unconfirmed_address().empty()) swap_addresses(journal->record);
   const bool has_written =
       journal->report && request.io_totals().writes().size_bytes() > journal->report->io_totals().writes().size_bytes();
   if (request.is_writable() || has_written) journal->writable_at = journal->heartbeat_at;
@@ -337,6 +337,17 @@ void JournalTable::apply_node_heartbeat(const wire::NodeHeartbeatRequest& reques
     }
   }
   response.set_next_lane(counters_.last_lane() + 1);
+}
+
+void JournalTable::withdraw_address(JournalId id) {
+  const auto entry = journals_.find(id);
+  if (entry != journals_.end() && !entry->second.record.address().empty()) swap_addresses(entry->second.record);
+}
+
+// The revision stays, because the gateway's next update of its lanes names it.
+void JournalTable::swap_addresses(wire::JournalRecord& record) {
+  record.mutable_address()->swap(*record.mutable_unconfirmed_address());
+  store_.stage_put(make_numbered_key(kJournalPrefix, record.id()), record);
 }
 
 void JournalTable::clear_possible_losses() {

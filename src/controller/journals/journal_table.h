@@ -61,6 +61,8 @@ class JournalTable {
   Result<wire::LocateVolumeResponse> locate_volume(const wire::LocateVolumeRequest& request);
   // Records the node's lease renewals, and adds the lanes to a response that has its machine and disks.
   void apply_node_heartbeat(const wire::NodeHeartbeatRequest& request, wire::NodeHeartbeatResponse& response);
+  // No process contacts the journal's gateway until its next heartbeat.
+  void withdraw_address(JournalId id);
   void clear_possible_losses();
   // Gives up the batches that need an operator, so that their addresses get their earlier content.
   void allow_old_data();
@@ -126,6 +128,7 @@ class JournalTable {
   std::vector<JournalId> list_recovered_journals(JournalId recoverer) const;
   bool has_dependent_volume(JournalId id) const;
   void delete_if_finished(JournalId id);
+  void swap_addresses(wire::JournalRecord& record);
   void save_journal(Journal& journal, ChangeGroup group);
   std::set<JournalId> list_gateway_journals(std::initializer_list<std::string> names) const;
   std::string find_former_name(const wire::OpenJournalRequest& request) const;

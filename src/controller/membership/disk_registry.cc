@@ -7,7 +7,6 @@
 namespace strew {
 namespace {
 
-constexpr char kMachinePrefix[] = "machine/";
 constexpr char kDiskPrefix[] = "disk/";
 constexpr char kProgressPrefix[] = "progress/";
 constexpr uint32_t kDisksPerPage = 512;
@@ -15,13 +14,13 @@ constexpr size_t kClusterIdBytes = 16;
 
 bool is_working(const DiskRegistry::DiskReport& report) { return !report.uuid().empty() && report.failure().empty(); }
 
+bool is_registered_start(const stored::Machine& machine, const wire::NodeHeartbeatRequest& request) {
+  return machine.start_id() == request.start_id() && !machine.address().empty();
+}
+
 // Whether the disk has registered since the node's start start_id opened it as in the report.
 bool is_registered_opening(const stored::Disk& record, uint64_t start_id, const DiskRegistry::DiskReport& report) {
   return record.start_id() == start_id && record.reopen_count() >= report.reopen_count();
-}
-
-bool is_added_device(const stored::Machine& machine, const std::string& path) {
-  return std::ranges::count(machine.added_devices(), path, &wire::AddedDevice::path) != 0;
 }
 
 void add_timing(wire::DeviceTiming& total, const wire::DeviceTiming& timing) {
@@ -37,6 +36,10 @@ Id get_next_id(const std::map<Id, Value>& entries) {
 }
 
 }  // namespace
+
+bool DiskRegistry::is_added_device(const stored::Machine& machine, const std::string& path) {
+  return std::ranges::count(machine.added_devices(), path, &wire::AddedDevice::path) != 0;
+}
 
 Task<Result<>> DiskRegistry::load() {
   CO_ASSIGN_OR_RETURN(auto clusters, co_await store_.load<stored::Cluster>(std::string(kClusterIdKey)));
@@ -131,7 +134,7 @@ const DiskRegistry::Machine* DiskRegistry::find_machine(const wire::NodeHeartbea
 
 bool DiskRegistry::is_registration(const wire::NodeHeartbeatRequest& request) const {
   const Machine* machine = find_machine(request);
-  if (machine == nullptr || machine->record.start_id() != request.start_id()) return true;
+  if (machine == nullptr || !is_registered_start(machine->record, request)) return true;
   return std::ranges::any_of(request.disks(), [&](const DiskReport& report) {
     const Disk* disk = find_disk(report.uuid());
     if (disk != nullptr && disk->record.is_removed()) return false;
@@ -217,7 +220,7 @@ DiskRegistry::Machine& DiskRegistry::register_machine(const wire::NodeHeartbeatR
   const Machine* known = find_machine(request);
   const MachineId id = known != nullptr ? MachineId{known->record.id()} : get_next_id(machines_);
   Machine& machine = machines_[id];
-  if (machine.record.id() != 0 && machine.record.start_id() == request.start_id()) return machine;
+  if (machine.record.id() != 0 && is_registered_start(machine.record, request)) return machine;
   if (known != nullptr && known->record.name() != request.machine_name() &&
       known->record.address() != request.address()) {
     machine.record.set_former_name(known->record.name());
@@ -363,7 +366,7 @@ void DiskRegistry::record_plaintext_erasures() {
 
 void DiskRegistry::register_disk(Disk& disk, Machine& machine, const DiskReport& report) {
   stored::Disk& record = disk.record;
-  const uint64_t found_generation = report.has_start_generation() ? report.start_generation() : report.generation();
+  const uint64_t found_generation = get_found_generation(report);
   if (found_generation < disk.progress.generation() || report.incarnation() < record.incarnation()) {
     runtime_.count_event("controller.disk_rolled_back");
     runtime_.get_logger().warn("disk_rolled_back disk={} generation={} recorded_generation={}", record.id(),
@@ -469,6 +472,12 @@ void DiskRegistry::set_machine_silent(MachineId id, bool is_silent) {
   Machine& machine = machines_.at(id);
   if (machine.record.is_silent() == is_silent) return;
   machine.record.set_is_silent(is_silent);
+  save_machine(machine);
+}
+
+void DiskRegistry::clear_address(MachineId id) {
+  Machine& machine = machines_.at(id);
+  machine.record.clear_address();
   save_machine(machine);
 }
 

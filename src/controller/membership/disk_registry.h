@@ -64,6 +64,11 @@ class DiskRegistry {
       : runtime_(runtime), store_(store), table_(table) {}
 
   static bool is_opening(const DiskReport& report) { return report.uuid().empty() && report.failure().empty(); }
+  static bool is_added_device(const stored::Machine& machine, const std::string& path);
+  // The generation with which the disk was opened, for as long as it has not registered.
+  static uint64_t get_found_generation(const DiskReport& report) {
+    return report.has_start_generation() ? report.start_generation() : report.generation();
+  }
 
   Task<Result<>> load();
 
@@ -93,6 +98,8 @@ class DiskRegistry {
   void set_slow(DiskId id, bool is_slow);
   void set_silence_long(DiskId id, bool is_long);
   void set_machine_silent(MachineId id, bool is_silent);
+  // No process contacts the machine until its node has registered again.
+  void clear_address(MachineId id);
 
   // An operator's changes. Precondition: the disk or machine exists.
   void set_draining(DiskId id, bool is_draining);

@@ -44,8 +44,8 @@ void DiskTable::set_disk(const DiskEntry& disk) {
 }
 
 void DiskTable::set_machine(const MachineEntry& machine) {
-  MachineEntry& current = machines_[machine.id];
-  const bool has_new_address = !current.address.empty() && current.address != machine.address;
+  MachineEntry& current = machines_.try_emplace(machine.id, machine).first->second;
+  const bool has_new_address = current.address != machine.address;
   current = machine;
   if (!has_new_address) return;
   for (const auto& [id, disk] : disks_) {

@@ -118,7 +118,7 @@ void FailureDetector::record_heartbeat(const wire::NodeHeartbeatRequest& request
 Result<> FailureDetector::check_identity_is_unused(const wire::NodeHeartbeatRequest& request) const {
   const auto runs_elsewhere = [&](const DiskRegistry::Machine* machine) {
     return machine != nullptr && machine->record.address() != request.address() &&
-           is_heartbeat_recent(MachineId{machine->record.id()});
+           is_answer_recent(MachineId{machine->record.id()});
   };
   if (const DiskRegistry::Machine* machine = registry_.find_machine(request.machine_name()); runs_elsewhere(machine)) {
     return make_error(ErrorCode::kConflict, "machine name {} is in use by the node at {}", request.machine_name(),
@@ -161,6 +161,14 @@ bool FailureDetector::has_reported(MachineId id) const {
 
 bool FailureDetector::is_heartbeat_recent(MachineId id) const {
   return machines_.contains(id) && is_recent(machines_.at(id).heartbeat_at);
+}
+
+// A mass silence does not prolong this, so that a cluster can be restored on other machines.
+bool FailureDetector::may_return(MachineId id) const {
+  const stored::Machine& machine = registry_.get_machines().at(id).record;
+  const Duration answered_at = machines_.contains(id) ? machines_.at(id).answered_at.value_or(0s) : 0s;
+  return !machine.address().empty() &&
+         (machine.is_in_maintenance() || observed_time_ - answered_at < settings_.machine_grace_period);
 }
 
 size_t FailureDetector::count_unverified_machines() const {

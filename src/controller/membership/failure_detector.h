@@ -45,6 +45,8 @@ class FailureDetector {
   // Returns kConflict if the sender would take the name or the disks of a node that runs at another address.
   Result<> check_identity_is_unused(const wire::NodeHeartbeatRequest& request) const;
   void record_refusal(const std::string& address, const std::string& cause);
+  // Records the answer of the machine's recorded address, if it comes. Without a relay, the probe is direct.
+  Task<bool> send_probe(MachineId id, MachineId relay);
 
   // The nodes whose last heartbeat was refused within suspect_timeout, by address.
   const std::map<std::string, Refusal>& get_refusals() const { return refusals_; }
@@ -54,6 +56,10 @@ class FailureDetector {
   // Whether a heartbeat of the machine came in this term, and whether one came within suspect_timeout.
   bool has_reported(MachineId id) const;
   bool is_heartbeat_recent(MachineId id) const;
+  // Whether a heartbeat or the reply to a probe came within suspect_timeout.
+  bool is_answer_recent(MachineId id) const { return machines_.contains(id) && is_recent(machines_.at(id).answered_at); }
+  // Whether the machine has an address, and is in maintenance or was heard within machine_grace_period.
+  bool may_return(MachineId id) const;
   // The machines that have neither answered in this term nor been marked silent. They may have been down for long.
   size_t count_unverified_machines() const;
   bool has_reported_since(MachineId id, Duration time) const {
@@ -106,7 +112,6 @@ class FailureDetector {
   void evaluate_disk(const DiskRegistry::Disk& disk, bool is_machine_silent);
   void start_probes();
   Task<> probe_machine(MachineId id, std::vector<MachineId> relays);
-  Task<bool> send_probe(MachineId id, MachineId relay);
 
   Runtime& runtime_;
   const ControllerSettings& settings_;

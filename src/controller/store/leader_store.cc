@@ -282,9 +282,10 @@ Task<Result<>> LeaderStore::replace_state(const StateImage& image, const wire::C
   }
   stored::HistoryEntry entry;
   // The only keys in which image may differ from the state at source.
-  entry.add_keys(make_state_key(kVolumeCounterKey));
-  entry.add_keys(make_state_key(kHoldersKey));
-  entry.add_keys(make_state_key(kClusterIdKey));
+  for (const std::string_view key :
+       {kVolumeCounterKey, kHoldersKey, kClusterIdKey, kLineageKey, kUnconfirmedAddressesKey}) {
+    entry.add_keys(make_state_key(key));
+  }
   *entry.mutable_previous_position() = source;
   entry.mutable_position()->set_term(first_term);
   entry.mutable_position()->set_version(first_term);

@@ -68,6 +68,10 @@ wire::ControlHolders read_holders(const StateImage& image) {
   return read_record<wire::ControlHolders>(image, kHoldersKey);
 }
 
+wire::ControlLineage read_lineage(const StateImage& image) {
+  return read_record<wire::ControlLineage>(image, kLineageKey);
+}
+
 stored::Cluster read_cluster(const StateImage& image) { return read_record<stored::Cluster>(image, kClusterIdKey); }
 
 }  // namespace strew

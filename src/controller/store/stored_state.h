@@ -9,10 +9,14 @@
 namespace strew {
 
 inline constexpr std::string_view kStateKeyPrefix = "strew/state/";
-// These two are relative to kStateKeyPrefix.
+// These are relative to kStateKeyPrefix.
 inline constexpr std::string_view kClusterIdKey = "cluster";
 inline constexpr std::string_view kVolumeCounterKey = "counter/volume";
 inline constexpr std::string_view kHoldersKey = "holders";
+inline constexpr std::string_view kLineageKey = "lineage";
+inline constexpr std::string_view kUnconfirmedAddressesKey = "unconfirmed-addresses";
+inline constexpr char kMachinePrefix[] = "machine/";
+inline constexpr char kJournalPrefix[] = "journal/";
 
 struct StoredState {
   StateImage image;
@@ -28,8 +32,9 @@ Result<> check_state_integrity(const stored::Leader& leader, const StateImage& i
 wire::ControlPosition get_control_position(const stored::Leader& leader);
 void set_control_position(stored::Leader& leader, const wire::ControlPosition& position);
 std::string make_state_key(std::string_view relative_key);
-// Both return an empty result if the key is absent or unreadable.
+// These return an empty result if the key is absent or unreadable.
 wire::ControlHolders read_holders(const StateImage& image);
+wire::ControlLineage read_lineage(const StateImage& image);
 stored::Cluster read_cluster(const StateImage& image);
 
 // Returns the values under the relative prefix, in key order. None of them may change meanwhile.

@@ -18,12 +18,11 @@ Result<Disk*> find_disk_by_uuid(const DiskSet& disks, const std::string& uuid) {
                     absl::BytesToHexString(uuid.substr(0, sizeof(Superblock::uuid))));
 }
 
-uint64_t get_node_version(const DiskSet& disks, std::string_view cluster_id) {
-  uint64_t version = 0;
+// Another device counts only once it has registered, because it may be a copy that the leader refuses.
+uint64_t get_node_version(const DiskSet& disks, const Disk& holder) {
+  uint64_t version = holder.get_control_version();
   for (const auto& disk : disks.get_disks()) {
-    const Superblock* superblock = disk->find_superblock();
-    if (superblock == nullptr || superblock->get_cluster_id() != cluster_id) continue;
-    version = std::max(version, disk->get_control_version());
+    if (disk->check_registered()) version = std::max(version, disk->get_control_version());
   }
   return version;
 }
@@ -37,7 +36,7 @@ void add_disk_handler(RpcServer& server, DiskSet& disks, Method<Request, Respons
       }
     }
     CO_ASSIGN_OR_RETURN(Disk* const disk, find_disk_by_uuid(disks, request.body.disk()));
-    [[maybe_unused]] const uint64_t node_version = get_node_version(disks, disk->find_superblock()->get_cluster_id());
+    [[maybe_unused]] const uint64_t node_version = get_node_version(disks, *disk);
     CO_ASSIGN_OR_RETURN(Response response, co_await disk->get_control_log().handle_request(request.body));
     if constexpr (std::is_same_v<Response, wire::ControlLogStatus>) response.set_node_version(node_version);
     co_return Message<Response>{std::move(response)};

@@ -1,5 +1,7 @@
 #include "node/control_log/control_log_store.h"
 
+#include "protocol/control_lineage.h"
+
 namespace strew {
 namespace {
 
@@ -29,6 +31,8 @@ Task<Result<wire::ControlLogStatus>> ControlLogStore::handle_request(const wire:
   const bool is_accepted = request.has_writer() && is_writer_expected &&
                            (removes_fence || accepts_writer(request.writer(), request.max_position()));
   if (is_accepted) {
+    CO_RETURN_IF_ERROR(check_history(request.writer()));
+    leader_deadline_ = {};
     if (removes_fence) io_.get_runtime().count_event("control_log.recovery_fence_removed");
     session_ = io_.generate_nonce();
     // A disk without a state counts in no read quorum, so it need not remember the writer.
@@ -42,6 +46,7 @@ Task<Result<wire::ControlLogStatus>> ControlLogStore::handle_request(const wire:
   wire::ControlLogStatus status = status_;
   if (is_accepted) status.set_session(session_);
   status.set_size_bytes(segments_.get_size_bytes());
+  status.set_has_live_leader(has_live_leader());
   co_return status;
 }
 
@@ -49,6 +54,7 @@ Task<Result<wire::AppendControlLogResponse>> ControlLogStore::handle_request(
     const wire::AppendControlLogRequest& request) {
   CO_ASSIGN_OR_RETURN(const Semaphore::Permit lock, co_await acquire_lock());
   CO_RETURN_IF_ERROR(check_session(request.session()));
+  leader_deadline_ = io_.get_runtime().now() + kLiveLeaderTimeout;
   if (request.has_record()) CO_RETURN_IF_ERROR(co_await write_record(request.record()));
   wire::AppendControlLogResponse response;
   response.set_size_bytes(segments_.get_size_bytes());
@@ -73,6 +79,7 @@ Task<Result<wire::Empty>> ControlLogStore::handle_request(const wire::DropContro
     co_return make_error(ErrorCode::kFenced, "the control log has version {} and a writer of term {}",
                          status_.position().version(), status_.writer().term());
   }
+  CO_RETURN_IF_ERROR(check_history(request.writer()));
   io_.get_runtime().count_event("control_log.dropped");
   CO_RETURN_IF_ERROR(co_await delete_log());
   co_return wire::Empty();
@@ -102,6 +109,13 @@ Task<Result<Semaphore::Permit>> ControlLogStore::acquire_lock() {
 Result<> ControlLogStore::check_session(uint64_t session) const {
   if (session != 0 && session == session_) return {};
   return make_error(ErrorCode::kFenced, "session {:x} of the control log has ended", session);
+}
+
+Result<> ControlLogStore::check_history(const wire::ControlWriter& writer) const {
+  if (!has_live_leader() || get_writer_history(writer).matches(get_writer_history(status_.writer()))) return {};
+  io_.get_runtime().count_event("control_log.foreign_writer_refused");
+  return make_error(ErrorCode::kConflict, "the disk follows the live leader of term {}, and term {} is of another history",
+                    status_.writer().term(), writer.term());
 }
 
 bool ControlLogStore::accepts_writer(const wire::ControlWriter& writer,
@@ -153,6 +167,7 @@ void ControlLogStore::apply_record(const wire::ControlRecord& record, size_t seg
   end_state_index_ = segment_index + 1;
   *status_.mutable_position() = record.position();
   *status_.mutable_holders() = record.holders();
+  *status_.mutable_lineage() = record.lineage();
   status_.set_has_partial_changes(false);
 }
 

@@ -4,6 +4,7 @@
 // - The previous state stays readable until a new checkpoint is complete.
 // - A damaged log is deleted as a whole, so that the disk does not count in a read quorum with an older position.
 // - Sessions are not stored, so a writer learns of every restart.
+// - While a leader keeps appending, no writer of another history changes the log.
 #pragma once
 
 #include "node/control_log/control_segments.h"
@@ -31,6 +32,8 @@ class ControlLogStore {
  private:
   Task<Result<Semaphore::Permit>> acquire_lock();
   Result<> check_session(uint64_t session) const;
+  bool has_live_leader() const { return session_ != 0 && io_.get_runtime().now() < leader_deadline_; }
+  Result<> check_history(const wire::ControlWriter& writer) const;
   bool accepts_writer(const wire::ControlWriter& writer, const wire::ControlPosition& max_position) const;
   Task<Result<wire::ReadControlLogResponse>> read_records(size_t segment_index);
   Task<Result<>> write_record(const wire::ControlRecord& record);
@@ -40,8 +43,9 @@ class ControlLogStore {
 
   DiskIo& io_;
   ControlSegments segments_;
-  wire::ControlLogStatus status_;  // Without session, size_bytes and node_version.
+  wire::ControlLogStatus status_;  // Without session, size_bytes, node_version and has_live_leader.
   uint64_t session_ = 0;
+  TimePoint leader_deadline_{};
   uint64_t reserved_bytes_ = 0;
   // Segment indexes: the range that the state at status_.position needs, and the start of the latest checkpoint.
   size_t first_state_index_ = 0;

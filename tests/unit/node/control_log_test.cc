@@ -1,5 +1,6 @@
 #include "protocol/control_log.h"
 #include "controller/control_log/record_stream.h"
+#include "protocol/control_epoch.h"
 #include "protocol/control_log_methods.h"
 #include "tests/unit/node/node_fixture.h"
 
@@ -121,6 +122,12 @@ TEST_F(ControlLogTest, LaterWriterEndsTheSessionAndIsRememberedAfterARestart) {
   EXPECT_EQ(open_log(4).value().session(), 0);
   EXPECT_EQ(open_log(5, 2).value().session(), 0);
   EXPECT_NE(open_log(5).value().session(), 0);
+}
+
+TEST_F(ControlLogTest, WriterOfAnotherHistoryIsRefusedWhileTheLeaderAppends) {
+  EXPECT_EQ(get_error_code(open_log(kControlEpochStride)), ErrorCode::kConflict);
+  simulator.run_for(kLiveLeaderTimeout);
+  EXPECT_NE(open_log(kControlEpochStride).value().session(), 0);
 }
 
 TEST_F(ControlLogTest, WriterWithAnOlderStateChangesNothing) {
