@@ -47,6 +47,7 @@ struct ControlState {
       losses.add_suspect(id, is_last_report);
       return !catalog.is_absence_unproven(id.volume);
     });
+    placement.set_mass_rollback_observer([this] { losses.request_full_audits(runtime.generate_random()); });
     placement.set_garbage_estimator([this] { return catalog.compute_garbage_fraction(); });
   }
 

@@ -7,6 +7,13 @@ namespace strew {
 
 // No chunk has this serial. As a suspect, it asks for the lost blocks that a clone or a rollback took from a snapshot.
 inline constexpr uint64_t kLostWritesSerial = UINT64_MAX;
+// Nor has any chunk these. As a suspect, each asks for an audit of all chunks. A later request has another value, so
+// that an audit which was already running does not answer it.
+inline constexpr uint64_t kFirstFullAuditSerial = uint64_t{UINT32_MAX} << 32;
+
+constexpr bool is_full_audit_serial(uint64_t serial) {
+  return serial >= kFirstFullAuditSerial && serial != kLostWritesSerial;
+}
 
 // For each list of serials.
 inline constexpr int kMaxListedLostChunks = 2048;

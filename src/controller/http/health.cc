@@ -432,7 +432,7 @@ class HealthAssessment {
     if (const auto volumes = state_.losses.list_suspected_volumes(); !volumes.empty()) {
       add_consequence(
           Health::kDegraded,
-          "repair has found undecodable chunks of volume {}, and a gateway is to check whether they are in use",
+          "chunks of volume {} may be undecodable, and a gateway is to check those that are in use",
           describe_names(volumes.front()->get_record().name(), volumes.size()));
     }
   }

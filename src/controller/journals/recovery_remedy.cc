@@ -38,8 +38,9 @@ std::string describe_awaited_disks(const std::set<std::string>& awaited_disks) {
 
 std::string describe_recovery_remedy(const wire::JournalRecord& journal, const DiskTable& disks) {
   if (journal.needs_operator() && !journal.allows_old_data()) {
-    return "; it may have lost writes, so the blocks that they may have changed are not served: restore its disks, or "
-           "run `strew loss revert` (DELETE /v1/possible-losses) to serve their earlier content";
+    return "; it may have lost writes, so the blocks that they may have changed are not served: restore its disks, "
+           "and if this remains, run `strew loss revert` (DELETE /v1/possible-losses) to serve the latest content that "
+           "the disks have";
   }
   if (journal.state() == wire::JOURNAL_RECOVERING) {
     const std::set<std::string> awaited_disks = list_awaited_disks(journal, disks, /*is_fencing=*/true);

@@ -29,6 +29,7 @@ struct PlacementContext {
   std::function<bool(const ChunkId&, bool is_last_report)> observe_unrecoverable_chunk = [](const ChunkId&, bool) {
     return true;
   };
+  std::function<void()> observe_mass_rollback = [] {};
   std::function<double()> estimate_garbage_fraction = [] { return 0.0; };
   std::function<bool()> is_leader_busy = [] { return false; };
 };

@@ -84,6 +84,10 @@ void PlacementService::set_unrecoverable_chunk_observer(
   state_->context.observe_unrecoverable_chunk = std::move(observer);
 }
 
+void PlacementService::set_mass_rollback_observer(std::function<void()> observer) {
+  state_->context.observe_mass_rollback = std::move(observer);
+}
+
 void PlacementService::set_garbage_estimator(std::function<double()> estimator) {
   state_->context.estimate_garbage_fraction = std::move(estimator);
 }

@@ -48,6 +48,9 @@ class PlacementService {
   // The observer is called for the chunks that have fewer than 8 fragments although at most 2 disks have not answered.
   // It returns whether the chunk may still be needed, in which case its range keeps the former homes.
   void set_unrecoverable_chunk_observer(std::function<bool(const ChunkId&, bool is_last_report)> observer);
+  // The observer is called when more than 4 members of a range were rolled back. Chunks may then have no fragment left,
+  // which repair cannot notice.
+  void set_mass_rollback_observer(std::function<void()> observer);
   // The estimator returns the part of the stored bytes that GC can free.
   void set_garbage_estimator(std::function<double()> estimator);
   // While the predicate is true, the checks and the cleanup of restarted disks proceed slowly.

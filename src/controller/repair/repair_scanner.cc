@@ -124,6 +124,7 @@ Task<> RepairScanner::scan() {
   was_rack_limit_in_force_ = rack_limit_.is_in_force();
   ScanResult result;
   size_t unreadable_count = 0;
+  bool has_mass_rollback = false;
   // A disk that changes during the pass causes another one.
   HealthyRangeFilter filter(context_.disks);
   for (const DiskId disk : rolled_back_disks) filter.exclude_disk(disk);
@@ -150,9 +151,10 @@ Task<> RepairScanner::scan() {
     const size_t silent_limit = needs_item ? kUrgentLostCount - 1 : kFragmentCount;
     result.max_silent_count = std::max(result.max_silent_count, std::min(assessment.silent.count(), silent_limit));
     if ((range_flags & kChanged) == 0 && (!needs_item || queue_.find_item(range.first) != nullptr)) return;
-    add_rollback_damage(range, rolled_back_disks);
+    has_mass_rollback |= add_rollback_damage(range, rolled_back_disks);
     if (needs_item || queue_.find_item(range.first) != nullptr) queue_.reassess_range(range);
   });
+  if (has_mass_rollback) context_.observe_mass_rollback();
   damage_log_.flush();
   for (const DiskId disk : rolled_back_disks) {
     if (!changed_disks_.contains(disk)) rollback_markers_.erase(disk);
@@ -176,7 +178,7 @@ void RepairScanner::check_rack_limit(const Range& range) {
   }
 }
 
-void RepairScanner::add_rollback_damage(const Range& range, const std::set<DiskId>& rolled_back_disks) {
+bool RepairScanner::add_rollback_damage(const Range& range, const std::set<DiskId>& rolled_back_disks) {
   RangeDamage damage;
   for (const DiskId disk : rolled_back_disks) {
     const auto* const member = std::ranges::find(range.layout, disk);
@@ -185,9 +187,18 @@ void RepairScanner::add_rollback_damage(const Range& range, const std::set<DiskI
   for (const FormerHome& home : range.former_homes) {
     if (rolled_back_disks.contains(home.disk)) damage.fragments.set(home.fragment_index);
   }
-  if (damage.is_empty()) return;
+  if (damage.is_empty()) return false;
   context_.runtime.count_event("repair.rolled_back_range_queued");
+  FragmentSet rolled_back = damage.fragments;
+  if (const RepairItem* item = queue_.find_item(range.first)) {
+    const FragmentSet pending = item->damage.fragments | item->active_damage.fragments;
+    const Layout sources = get_source_layout(range);
+    for (size_t index = 0; index < kFragmentCount; ++index) {
+      if (pending[index] && context_.disks.get_disk(sources[index]).incarnation != 0) rolled_back.set(index);
+    }
+  }
   queue_.add_damage(range, damage);
+  return rolled_back.count() > kParityFragmentCount;
 }
 
 }  // namespace strew

@@ -40,7 +40,8 @@ class RepairScanner {
  private:
   bool has_rack_limit_changed() const { return was_rack_limit_in_force_ != rack_limit_.is_in_force(); }
   void check_rack_limit(const Range& range);
-  void add_rollback_damage(const Range& range, const std::set<DiskId>& rolled_back_disks);
+  // Returns whether more members than a stripe tolerates now await the repair of a rollback.
+  bool add_rollback_damage(const Range& range, const std::set<DiskId>& rolled_back_disks);
 
   const PlacementContext& context_;
   RepairQueue& queue_;

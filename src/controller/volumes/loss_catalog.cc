@@ -105,6 +105,20 @@ void LossCatalog::add_suspect(const ChunkId& id, bool is_last_report) {
   }
 }
 
+void LossCatalog::request_full_audits(uint64_t request_number) {
+  runtime_.count_event("loss.full_audits_requested");
+  runtime_.get_logger().error("full_audits_requested cause=\"more than 4 disks of a range were rolled back\"");
+  for (const VolumeId id : catalog_.list_all_ids()) {
+    const VolumeCatalog::Volume& volume = *catalog_.find_volume(id);
+    if (volume.get_record().journal() == 0 && volume.get_record().root().empty()) continue;
+    wire::VolumeLoss loss = volume.get_record().loss();
+    Serials& serials = *loss.mutable_suspect_serials();
+    serials.erase(std::remove_if(serials.begin(), serials.end(), is_full_audit_serial), serials.end());
+    insert_serial(serials, kFirstFullAuditSerial + request_number % UINT32_MAX);
+    save_loss(volume, loss);
+  }
+}
+
 void LossCatalog::add_suspect_serial(const VolumeCatalog::Volume& origin, uint64_t serial) {
   for (std::vector<const VolumeCatalog::Volume*> remaining{&origin}; !remaining.empty();) {
     const VolumeCatalog::Volume& volume = *remaining.back();

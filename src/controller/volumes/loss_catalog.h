@@ -19,6 +19,8 @@ class LossCatalog {
   // Asks the owners of the chunk's volume and of its clones for an audit. The chunk may well be garbage.
   // A repetition within a minute is ignored, unless is_last_report says that repair may not find the chunk again.
   void add_suspect(const ChunkId& id, bool is_last_report);
+  // Asks the owners of all volumes for an audit of every chunk. request_number differs from that of recent calls.
+  void request_full_audits(uint64_t request_number);
   // Asks for an audit of the damaged chunks that a new clone may share.
   void inherit_suspects(const VolumeCatalog::Volume& clone, const VolumeCatalog::Volume& parent);
   // Asks for an audit that lists the lost blocks which a rollback may have restored, even if their loss was accepted.

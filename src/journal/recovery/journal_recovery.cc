@@ -121,6 +121,8 @@ Task<Result<>> JournalRecovery::record_decision(const RecoveryDecision& decision
       if (decision.needs_operator && decided->needs_operator()) services_.runtime.count_event("recovery.possible_loss");
       if (decided->min_end_sequence() > evidence_.recorded_min_end)
         services_.runtime.count_event("recovery.min_end_raised");
+      // The operator may have restored disks a moment ago, and gives up only what no disk has now.
+      if (decided->allows_old_data() && !evidence_.allows_old_data) scanner_->start_readers();
       adopt_recorded_end(*decided);
       co_return {};
     }

@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kPageTimeout = 20s;
 constexpr Duration kSliceTimeout = 5s;
 constexpr Duration kPageRetryDelay = 200ms;
+constexpr Duration kRestartPollInterval = 500ms;
 constexpr size_t kMaxConcurrentRecords = 16;
 constexpr uint64_t kDecodedBytesPerYield = kMiB;
 
@@ -55,8 +56,7 @@ void JournalScanner::start_readers() {
   readers_.cancel_all();
   for (size_t lane_index = 0; lane_index < evidence_.lanes.size(); ++lane_index) {
     for (size_t index = 0; index < kFragmentCount; ++index) {
-      evidence_.lanes[lane_index][index].is_final = false;
-      readers_.spawn(read_member(lane_index, index));
+      readers_.spawn(follow_member(lane_index, index));
     }
   }
 }
@@ -99,6 +99,22 @@ Task<Result<Message<wire::RecoverLaneResponse>>> JournalScanner::request_slices(
   if (disk == nullptr) co_return make_error(ErrorCode::kUnavailable, "disk {} is unknown", request.target().disk());
   co_return co_await services_.rpc.call(kRecoverLane, disk->address(), request,
                                         {.timeout = timeout, .channel = Channel::kBulk});
+}
+
+Task<> JournalScanner::follow_member(size_t lane_index, size_t index) {
+  const DiskId disk_id{record_.lanes(static_cast<int>(lane_index)).members(static_cast<int>(index)).disk()};
+  const auto get_start_id = [&] {
+    const wire::DiskInfo* disk = services_.view.find_disk(disk_id);
+    return disk == nullptr ? 0 : disk->start_id();
+  };
+  while (true) {
+    const uint64_t start_id = get_start_id();
+    evidence_.lanes[lane_index][index].is_final = false;
+    co_await read_member(lane_index, index);
+    while (!is_decided_ && get_start_id() == start_id) co_await sleep_for(kRestartPollInterval);
+    if (is_decided_) co_return;
+    services_.runtime.count_event("recovery.restarted_member_read");
+  }
 }
 
 Task<> JournalScanner::read_member(size_t lane_index, size_t index) {

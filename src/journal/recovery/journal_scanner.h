@@ -4,6 +4,7 @@
 // Invariants:
 // - The slices of a batch are released only below the commit watermark, so a batch that may need spares has its slices.
 // - They are released when all records have been decoded, or when too many are undecodable and no member is delivering.
+// - Until the journal is decided, a member is read again whenever its disk has restarted. It may have been restored.
 // - A member's answer is never added without its slices to a batch that lacks records, which would look like a loss.
 //   A new scan starts instead. It forgets those batches, and no member is final until it has answered again.
 #pragma once
@@ -58,6 +59,7 @@ class JournalScanner {
 
   Task<> schedule_scans();
   void start_scan();
+  Task<> follow_member(size_t lane_index, size_t index);
   Task<> read_member(size_t lane_index, size_t index);
   Task<Result<Message<wire::RecoverLaneResponse>>> request_slices(const wire::RecoverLaneRequest& request,
                                                                   Duration timeout);

@@ -122,7 +122,8 @@ AuditScope make_audit_scope(const wire::VolumeLoss& recorded, const SerialSet& s
   scope.candidates.insert(report.lost_serials().begin(), report.lost_serials().end());
   scope.candidates.insert(report.accepted_serials().begin(), report.accepted_serials().end());
   // A full list may have left chunks out.
-  scope.includes_all_chunks = scope.candidates.size() >= kMaxListedLostChunks;
+  scope.includes_all_chunks = scope.candidates.size() >= kMaxListedLostChunks ||
+                              std::ranges::any_of(recorded.suspect_serials(), is_full_audit_serial);
   return scope;
 }
 
@@ -157,6 +158,7 @@ Task<Result<>> LossMaintainer::maintain_volume(std::shared_ptr<Volume> volume, A
     CO_ASSIGN_OR_RETURN(findings, co_await audit_without_deletes(*volume, scope));
   }
   const auto is_checked = [&](uint64_t serial) {
+    if (is_full_audit_serial(serial)) return !findings.is_partial();
     return findings.chunks.contains(serial) || !findings.is_unresolved(serial);
   };
   if (!findings.chunks.empty() || findings.is_partial() || loss.get_recorded().ByteSizeLong() > 0) {
