@@ -83,7 +83,7 @@ TEST_F(RestoredDisksTest, RevertWaitsForDisksThatAreBeingRestored) {
 TEST_F(RestoredDisksTest, ChunksThatAllDisksLackAreListedAsLost) { expect_listed_loss_until_images_are_restored(0s); }
 
 TEST_F(RestoredDisksTest, ChunksThatAllDisksLackAreListedIfTheNodesStartInTurn) {
-  expect_listed_loss_until_images_are_restored(700ms);
+  expect_listed_loss_until_images_are_restored(20ms);
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ Task<> CopyFilter::probe_originals(const wire::NodeHeartbeatRequest& request) {
   std::set<MachineId> originals;
   const auto add_original = [&](const stored::Machine& machine) {
     const MachineId id{machine.id()};
-    if (machine.address() != request.address() && !machine.is_silent() && !detector_.is_answer_recent(id)) {
+    if (machine.address() != request.address() && !machine.is_silent() && !detector_.is_start_running(id)) {
       originals.insert(id);
     }
   };

@@ -118,7 +118,7 @@ void FailureDetector::record_heartbeat(const wire::NodeHeartbeatRequest& request
 Result<> FailureDetector::check_identity_is_unused(const wire::NodeHeartbeatRequest& request) const {
   const auto runs_elsewhere = [&](const DiskRegistry::Machine* machine) {
     return machine != nullptr && machine->record.address() != request.address() &&
-           is_answer_recent(MachineId{machine->record.id()});
+           is_start_running(MachineId{machine->record.id()});
   };
   if (const DiskRegistry::Machine* machine = registry_.find_machine(request.machine_name()); runs_elsewhere(machine)) {
     return make_error(ErrorCode::kConflict, "machine name {} is in use by the node at {}", request.machine_name(),
@@ -161,6 +161,10 @@ bool FailureDetector::has_reported(MachineId id) const {
 
 bool FailureDetector::is_heartbeat_recent(MachineId id) const {
   return machines_.contains(id) && is_recent(machines_.at(id).heartbeat_at);
+}
+
+bool FailureDetector::is_start_running(MachineId id) const {
+  return is_heartbeat_recent(id) || (machines_.contains(id) && is_recent(machines_.at(id).start_probed_at));
 }
 
 // A mass silence does not prolong this, so that a cluster can be restored on other machines.
@@ -335,6 +339,7 @@ Task<bool> FailureDetector::send_probe(MachineId id, MachineId relay) {
   if (!reply) co_return false;
   // The address may now belong to another node, so only the machine's own disks identify it.
   bool is_answered = reply->body.start_id() == registry_.get_machines().at(id).record.start_id();
+  if (is_answered) machines_[id].start_probed_at = observed_time_;
   const auto has_sent_reply = [&](const auto& entry) {
     return entry.second.record.start_id() == reply->body.start_id();
   };

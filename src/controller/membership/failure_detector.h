@@ -56,8 +56,8 @@ class FailureDetector {
   // Whether a heartbeat of the machine came in this term, and whether one came within suspect_timeout.
   bool has_reported(MachineId id) const;
   bool is_heartbeat_recent(MachineId id) const;
-  // Whether a heartbeat or the reply to a probe came within suspect_timeout.
-  bool is_answer_recent(MachineId id) const { return machines_.contains(id) && is_recent(machines_.at(id).answered_at); }
+  // Whether the machine's recorded start has sent a heartbeat or answered a probe within suspect_timeout.
+  bool is_start_running(MachineId id) const;
   // Whether the machine has an address, and is in maintenance or was heard within machine_grace_period.
   bool may_return(MachineId id) const;
   // The machines that have neither answered in this term nor been marked silent. They may have been down for long.
@@ -87,6 +87,7 @@ class FailureDetector {
   struct MachineEvidence {
     std::optional<Duration> heartbeat_at;
     std::optional<Duration> answered_at;  // By a heartbeat or a probe.
+    std::optional<Duration> start_probed_at;  // The reply had the recorded start ID.
     Duration registered_at{};
     Duration in_maintenance_at{};
     Duration next_probe_at{};
