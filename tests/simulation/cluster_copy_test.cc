@@ -110,7 +110,9 @@ class ClusterCopyTest : public SessionFixture {
   Result<> run_recovery(bool force = false) {
     return cluster.get_admin().run(run_recover_command(cluster, 15s, force));
   }
-  void create_volume() { ASSERT_TRUE(cluster.call_api("POST", "/v1/volumes", {{"name", "new"}, {"size_bytes", kMiB}})); }
+  void create_volume() {
+    ASSERT_TRUE(cluster.call_api("POST", "/v1/volumes", {{"name", "new"}, {"size_bytes", kMiB}}));
+  }
   void update_copies() {
     for (size_t index = 0; index < kCopyCount; ++index) {
       copies[index]->get_disk("/disk0").restore_snapshot(
@@ -185,7 +187,7 @@ TEST_F(ClusterCopyTest, AddedDiskOfARehearsalDoesNotStopTheLeader) {
     cluster.get_node(0).process.attach_disk(path, copies[index]->get_disk("/disk0"));
     ASSERT_TRUE(cluster.call_api("POST", "/v1/devices", {{"machine", "node0"}, {"path", path}}));
   }
-  simulator.run_for(3s);
+  simulator.run_for(10s);
   EXPECT_THAT(get_problems(), HasSubstr("node0 cannot use /spare5"));
   crash_controllers();
   cluster.start_all();

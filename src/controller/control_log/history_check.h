@@ -1,8 +1,8 @@
 // Decides whether the copies that a recovery has found belong to one history. It does no I/O.
 //
 // An unforced recovery fences a read quorum of the holders, and then takes their newest state. So no write quorum can
-// have changes that it lacks, and no read quorum can be unaware of its epoch. Either shows that the epoch was started on
-// other disks, or by force.
+// have changes that it lacks, and no read quorum can be unaware of its epoch. Either shows that the epoch was started
+// on other disks, or by force.
 #pragma once
 
 #include <span>

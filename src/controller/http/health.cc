@@ -430,10 +430,9 @@ class HealthAssessment {
                       describe_names(state_.catalog.find_volume(*ids.begin())->get_record().name(), ids.size()));
     }
     if (const auto volumes = state_.losses.list_suspected_volumes(); !volumes.empty()) {
-      add_consequence(
-          Health::kDegraded,
-          "chunks of volume {} may be undecodable, and a gateway is to check those that are in use",
-          describe_names(volumes.front()->get_record().name(), volumes.size()));
+      add_consequence(Health::kDegraded,
+                      "chunks of volume {} may be undecodable, and a gateway is to check those that are in use",
+                      describe_names(volumes.front()->get_record().name(), volumes.size()));
     }
   }
 

@@ -86,7 +86,7 @@ class FailureDetector {
  private:
   struct MachineEvidence {
     std::optional<Duration> heartbeat_at;
-    std::optional<Duration> answered_at;  // By a heartbeat or a probe.
+    std::optional<Duration> answered_at;      // By a heartbeat or a probe.
     std::optional<Duration> start_probed_at;  // The reply had the recorded start ID.
     Duration registered_at{};
     Duration in_maintenance_at{};

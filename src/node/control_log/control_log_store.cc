@@ -114,7 +114,8 @@ Result<> ControlLogStore::check_session(uint64_t session) const {
 Result<> ControlLogStore::check_history(const wire::ControlWriter& writer) const {
   if (!has_live_leader() || get_writer_history(writer).matches(get_writer_history(status_.writer()))) return {};
   io_.get_runtime().count_event("control_log.foreign_writer_refused");
-  return make_error(ErrorCode::kConflict, "the disk follows the live leader of term {}, and term {} is of another history",
+  return make_error(ErrorCode::kConflict,
+                    "the disk follows the live leader of term {}, and term {} is of another history",
                     status_.writer().term(), writer.term());
 }
 
