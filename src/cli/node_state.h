@@ -8,7 +8,8 @@
 
 namespace strew {
 
-// Its entries are not synced, and are valid only until the machine reboots. So no restored file system revives one.
+// Its entries are not synced, and are valid only until the machine reboots, and only in the file that was written. So
+// neither a restored file system nor a restored copy of the directory revives one.
 Result<std::shared_ptr<RegistrationCache>> open_registration_cache(const Path& runtime_directory);
 
 }  // namespace strew

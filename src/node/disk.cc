@@ -125,7 +125,7 @@ Task<Result<>> Disk::open_stores(size_t disk_index) {
   CO_RETURN_IF_ERROR(co_await stores_->superblock.repair_copies());
   CO_RETURN_IF_ERROR(co_await stores_->catalog.open(disk_index));
   CO_RETURN_IF_ERROR(co_await stores_->control_log.open());
-  CO_RETURN_IF_ERROR(co_await stores_->lanes.open(path_));
+  CO_RETURN_IF_ERROR(co_await stores_->lanes.open(path_, stores_->superblock.get().uuid));
   stores_->plaintext_eraser.start();
   is_open_ = true;
   runtime_.get_logger().info(

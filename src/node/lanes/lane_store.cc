@@ -42,7 +42,7 @@ LaneStore::LaneStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings)
       log_(io, catalog, settings, std::bind_front(&LaneStore::index_slice, this), [this] { signal_garbage(); }),
       scope_(io.get_runtime()) {}
 
-Task<Result<>> LaneStore::open(std::string path) {
+Task<Result<>> LaneStore::open(std::string path, Bytes disk_uuid) {
   {
     const MutexLock lock(mutex_);
     open_id_ = io_.generate_nonce();
@@ -53,10 +53,30 @@ Task<Result<>> LaneStore::open(std::string path) {
     }
   }
   CO_RETURN_IF_ERROR(co_await log_.open([&] { record_damaged_segment(path); }));
+  check_last_slice(path, disk_uuid);
   signal_garbage();
   scope_.spawn(reclaim_space());
   scope_.spawn(scrub_segments());
   co_return {};
+}
+
+// A truncation or a retirement is durable before the slice's segment is deleted, so only a rollback removes all three.
+void LaneStore::check_last_slice(const std::string& path, Bytes disk_uuid) {
+  if (settings_.registration_cache == nullptr) return;
+  Result<std::shared_ptr<LastSlice>> mapped = settings_.registration_cache->map_last_slice(disk_uuid);
+  if (!mapped) {
+    return io_.get_runtime().get_logger().warn("last_slice_unavailable path={} cause={:?}", path,
+                                               mapped.error().message);
+  }
+  const SliceKey key{LaneId{(*mapped)->lane.load()}, (*mapped)->sequence};
+  const bool is_missing =
+      key.lane != LaneId{} && !has_slice(key.lane, key.sequence) && !is_truncated(key.lane, key.sequence);
+  const MutexLock lock(mutex_);
+  last_slice_ = std::move(*mapped);
+  if (!is_missing) return;
+  io_.get_runtime().count_event("lanes.last_slice_missing");
+  io_.get_runtime().get_logger().warn("lane_log_rolled_back path={} lane={} sequence={}", path, key.lane, key.sequence);
+  record_damage(kAllLanes);
 }
 
 void LaneStore::record_damaged_segment(const std::string& path) {
@@ -363,7 +383,11 @@ void LaneStore::index_slice(SliceKey key, SliceLocation location) {
   if (usage.live_bytes == 0) usage.creation_time = io_.get_runtime().now();
   usage.live_bytes += sizeof(SliceHeader) + location.size_bytes;
   const auto [slice, is_new] = lane->slices.try_emplace(key.sequence, location);
-  if (!is_new) release_slice(std::exchange(slice->second, location));
+  if (!is_new) {
+    release_slice(std::exchange(slice->second, location));
+  } else if (last_slice_ != nullptr) {
+    last_slice_->store_key(std::to_underlying(key.lane), key.sequence);
+  }
 }
 
 void LaneStore::release_slice(const SliceLocation& location) {

@@ -17,6 +17,7 @@
 #include <map>
 #include <vector>
 
+#include "node/disk/registration_cache.h"
 #include "node/lanes/lane_log.h"
 #include "protocol/node.pb.h"
 #include "rpc/message.h"
@@ -28,7 +29,7 @@ class LaneStore {
  public:
   LaneStore(DiskIo& io, Catalog& catalog, const DiskSettings& settings);
 
-  Task<Result<>> open(std::string path);
+  Task<Result<>> open(std::string path, Bytes disk_uuid);
   // The first reply after open must know of every lane that existed or was fenced before. It does,
   // because the controller confirms its leadership before it answers a disk that was just opened.
   void apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply, const wire::NodeHeartbeatResponse::Disk& entry);
@@ -89,6 +90,7 @@ class LaneStore {
   void report_completeness(LaneId id, wire::RecoverLaneResponse& response);
   void index_slice(SliceKey key, SliceLocation location);
   void drop_corrupt_slice(SliceKey key);
+  void check_last_slice(const std::string& path, Bytes disk_uuid);
   void record_damaged_segment(const std::string& path);
   bool is_segment_used(uint64_t nonce) const;
   std::vector<uint64_t> list_used_segments() const;
@@ -113,6 +115,7 @@ class LaneStore {
   uint64_t open_id_ ABSL_GUARDED_BY(mutex_) = 0;
   std::optional<LaneId> first_lane_since_open_ ABSL_GUARDED_BY(mutex_);  // Set by the first heartbeat reply.
   LaneId damage_end_lane_ ABSL_GUARDED_BY(mutex_){};  // As in the catalog, which only the main thread may read.
+  std::shared_ptr<LastSlice> last_slice_ ABSL_GUARDED_BY(mutex_);  // Null without a registration cache.
   LaneFloor floor_ ABSL_GUARDED_BY(mutex_);
   std::map<LaneId, Lane> lanes_ ABSL_GUARDED_BY(mutex_);  // None is retired.
   // By the nonce of each segment that has indexed slices.

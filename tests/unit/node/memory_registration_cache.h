@@ -14,8 +14,12 @@ struct MemoryRegistrationCache final : RegistrationCache {
     return {};
   }
   std::string load_entry(Bytes disk_uuid) override { return entries[std::string(to_string_view(disk_uuid))]; }
+  Result<std::shared_ptr<LastSlice>> map_last_slice(Bytes disk_uuid) override {
+    return last_slices.try_emplace(std::string(to_string_view(disk_uuid)), std::make_shared<LastSlice>()).first->second;
+  }
 
   std::map<std::string, std::string> entries;
+  std::map<std::string, std::shared_ptr<LastSlice>> last_slices;
   bool is_read_only = false;
 };
 

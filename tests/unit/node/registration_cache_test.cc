@@ -72,6 +72,33 @@ TEST_F(RegistrationCacheTest, DiskWithoutAnEntryWaitsForAController) {
   EXPECT_EQ(get_error_code(write_fragment(make_chunk(1))), ErrorCode::kUnavailable);
 }
 
+TEST_F(RegistrationCacheTest, RollbackOfOneSliceIsNoProofOfItsAbsence) {
+  next_lane = 2;
+  live_lanes = {1};
+  ASSERT_TRUE(append_slice(1, 0));
+  image = disk.read_bytes(0, kDiskBytes);
+  ASSERT_TRUE(append_slice(1, 1));
+  node_process.crash();
+  disk.write_bytes(0, image.span());
+  restart_node();
+  ASSERT_EQ(get_report().incarnation(), 0);
+  EXPECT_FALSE(recover_lane(1).value().is_complete);
+}
+
+TEST_F(RegistrationCacheTest, RestartLeavesALaneCompleteWhoseLastSliceIsKeptOrTruncated) {
+  next_lane = 2;
+  live_lanes = {1};
+  ASSERT_TRUE(append_slice(1, 0));
+  restart_node();
+  ASSERT_TRUE(append_slice(1, 1));
+  ASSERT_TRUE(renew_lease(1, 2));
+  simulator.run_for(20s);
+  restart_node();
+  const RecoveredLane lane = recover_lane(1).value();
+  EXPECT_TRUE(lane.slices.empty());
+  EXPECT_TRUE(lane.is_complete);
+}
+
 TEST_F(RegistrationCacheTest, FenceIsNotConfirmedUntilItIsCached) {
   cache->is_read_only = true;
   EXPECT_EQ(get_error_code(recover_lane(1)), ErrorCode::kUnavailable);
