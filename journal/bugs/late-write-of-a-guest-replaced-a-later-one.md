@@ -6,6 +6,8 @@ A later review saw that this holds only while several connections may write. A g
 **Fix.** An export name with `+exclusive` has no multi-conn flag. Its session gets a generation from the owner, and a position for a non-empty write excludes all lower generations.
 An open alone excludes nothing, so a migration can be cancelled. `volume xml` and `guest_export_name` have the suffix once cluster version 2 is active, since older gateways refuse it.
 
+The first version excluded only later positions. An independent test showed that a write which was already running still counted as concurrent, since its connection was open. It is now waited for.
+
 The generations are in the [writer history](reload-dropped-writes-before-a-disconnect.md), so they outlast a handoff and a reload. A takeover starts a new random interval, which excludes all earlier sessions.
 
 | Rejected | Why |

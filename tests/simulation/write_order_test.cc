@@ -190,6 +190,17 @@ TEST_P(SlowClientTest, DiscardDoesNotReplaceAWriteThatHasOvertakenIt) {
   EXPECT_EQ(read_block(0, 0), 'b');
 }
 
+TEST_P(SlowClientTest, DiscardsThatAreOvertakenDelayNoWriteForLonger) {
+  Session& slow = add_session(GetParam());
+  Session& other = add_session(0);
+  for (const Duration max_delay : {700ms, 100ms, 100ms}) {
+    const Outcome discard = start_slow_discard(slow);
+    simulator.run_for(20ms);
+    EXPECT_TRUE(is_success(wait_for_result(start_write(0, other.write(0, make_block('b'))), max_delay)));
+    EXPECT_TRUE(has_error(wait_for_result(discard, 4s), ErrorCode::kConflict));
+  }
+}
+
 class FullClusterOrderTest : public WriteOrderTest, public testing::WithParamInterface<bool> {
  protected:
   FullClusterOrderTest() : WriteOrderTest(48 * kMiB) {}

@@ -93,6 +93,16 @@ TEST_P(ExclusiveSessionTest, OpenConnectionDoesNotReplaceAWriteOfANewerOne) {
   EXPECT_EQ(newer.read_block(), 'c');
 }
 
+// The older write goes into a chunk, which takes longer than the newer write's batch.
+TEST_P(ExclusiveSessionTest, RunningWriteDoesNotReplaceAWriteOfANewerConnection) {
+  TaskScope tasks(*older.gateway);
+  tasks.spawn(older.session->write(0, make_block('b', 128)));
+  ASSERT_TRUE(wait_for_event("volume.blocks_written_directly"));
+  ASSERT_TRUE(newer.write_block('c'));
+  simulator.run_for(2s);
+  EXPECT_EQ(newer.read_block(), 'c');
+}
+
 TEST_P(ExclusiveSessionTest, OrderOutlastsAHandoff) {
   ASSERT_TRUE(older.write_block('a'));
   ASSERT_TRUE(newer.write_block('c'));

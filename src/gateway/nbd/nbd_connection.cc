@@ -251,7 +251,10 @@ void Connection::evict_client() {
 Task<Result<>> Connection::receive_requests() {
   Session& session = *export_.session;
   size_bytes_ = get_kept_connection() != nullptr ? get_kept_connection()->size_bytes() : session.get_size_bytes();
+  bool is_input_complete = false;
   while (true) {
+    if (client_socket_.get_discard_event().is_set() && !std::exchange(is_input_complete, true))
+      CO_RETURN_IF_ERROR(co_await receive_final_input());
     if (reader_.get_buffered().size() < sizeof(Request)) CO_RETURN_IF_ERROR(co_await receive_header());
     const auto request = consume_structure<Request>(reader_);
     if (request.magic != kRequestMagic) {
@@ -260,6 +263,10 @@ Task<Result<>> Connection::receive_requests() {
     next_request_ = request;
     if (admission_.pause.is_active()) co_await admission_.pause.wait_until_ended();
     if (request.get_command() == Command::kDisconnect) co_return {};
+    if (is_input_complete && !is_write_command(request.get_command())) {
+      next_request_.reset();
+      continue;
+    }
 
     const std::optional<RequestError> error = find_request_error(request, export_.features, size_bytes_);
     const uint64_t transfer_bytes = error ? 0 : get_transfer_bytes(request);
@@ -300,6 +307,17 @@ Task<Result<>> Connection::receive_requests() {
     }
     requests_.spawn(execute_request(request, std::move(payload), std::move(grant)));
   }
+}
+
+// Buffers the rest of a closed socket's input. Fails unless it ends with NBD_CMD_DISC, or with a payload that looks so.
+Task<Result<>> Connection::receive_final_input() {
+  Result<> filled;
+  while (filled) filled = co_await reader_.fill(2 * reader_.get_buffered().size() + sizeof(Request));
+  if (const Bytes input = reader_.get_buffered(); input.size() >= sizeof(Request)) {
+    const auto last = load_structure<Request>(input.last(sizeof(Request)));
+    if (last.magic == kRequestMagic && last.get_command() == Command::kDisconnect) co_return {};
+  }
+  co_return filled;
 }
 
 Task<Result<>> Connection::receive_header() {
@@ -388,8 +406,6 @@ Task<> Connection::execute_request(Request request, Buffer payload,
       (request.size_bytes == 0 && command != Command::kWrite)) {
     co_return send_success(request);
   }
-
-  if (!is_write_command(command) && client_socket_.get_discard_event().is_set()) co_return;
 
   Session& session = *export_.session;
   if (command == Command::kRead) {

@@ -45,6 +45,7 @@ class Connection final : private frontend::ReloadPause::Participant {
   }
 
   Task<Result<>> receive_requests();
+  Task<Result<>> receive_final_input();
   Task<Result<>> receive_header();
   Task<> release_buffer_when_idle();
   bool try_reserve_capacity(uint64_t size_bytes, bool is_write);

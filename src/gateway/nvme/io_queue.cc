@@ -93,8 +93,8 @@ Task<> IoQueue::run_command(Slot& slot) {
   const ScopeExit release([&] { release_slot(slot); });
   {
     const Semaphore::Permit lock = co_await reservation_lock_.acquire();
-    if (admission_.should_reserve_limits(*session_, slot.command.data_bytes))
-      co_await session_->reserve_limits(slot.command.data_bytes);
+    slot.is_charged = admission_.should_reserve_limits(*session_, slot.command.data_bytes);
+    if (slot.is_charged) co_await session_->reserve_limits(slot.command.data_bytes);
     if (!try_reserve_memory(slot.command)) co_await reserve_memory(slot.command);
     slot.start_time = runtime_.now();
     ++started_count_;
@@ -113,6 +113,7 @@ void IoQueue::release_slot(Slot& slot) {
     command_ended_.notify_all();
   }
   slot.grant = nullptr;
+  slot.is_charged = false;
   slot.unlink();
   free_slots_.push_back(slot);
 }
@@ -308,7 +309,8 @@ Task<> IoQueue::expire_commands() {
     const TimePoint now = runtime_.now();
     for (auto entry = active_slots_.begin(); entry != active_slots_.end();) {
       Slot& slot = *entry++;
-      if (slot.is_awaiting_data || now - slot.arrival_time < (slot.start_time ? kCommandTimeout : kStartTimeout))
+      if (slot.is_awaiting_data ||
+          now - slot.arrival_time < (slot.start_time || slot.is_charged ? kCommandTimeout : kStartTimeout))
         continue;
       if (slot.start_time && !session_->is_throttled()) controller_.suspend_path();
       runtime_.count_event("nvme.command_expired");

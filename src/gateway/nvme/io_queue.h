@@ -54,6 +54,7 @@ class IoQueue {
     std::optional<TimePoint> start_time;  // Set once its memory is reserved.
     uint32_t range_index = 0;             // Of a discard.
     bool is_awaiting_data = false;
+    bool is_charged = false;            // To the volume's limits, before its memory is reserved.
     Status refusal = Status::kSuccess;  // Set if receive_write fails.
     std::unique_ptr<frontend::AdmissionQueue::Grant> grant;
     TaskScope task;

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "base/deadline.h"
 
@@ -151,13 +152,15 @@ Result<> WriteOrder::record_arrival(uint64_t token, BlockRange blocks, TimePoint
   return {};
 }
 
-bool WriteOrder::is_awaited(const Position& older) {
+bool WriteOrder::is_awaited(const Position& position, const Position& older) {
+  const uint64_t generation = older.request.writer_generation;
+  if (generation != 0 && generation < position.request.writer_generation) return true;
   return older.request.sender == nullptr || older.request.sender->may_have_closed();
 }
 
 WriteOrder::Decision WriteOrder::try_start(uint64_t token, TimePoint now) {
   STREW_CHECK(positions_.at(token).state == State::kWaiting);
-  const bool can_start = try_overtake(token, now, is_awaited);
+  const bool can_start = try_overtake(token, now, std::bind_front(is_awaited, positions_.at(token)));
   Position& position = positions_.at(token);
   if (can_start) {
     position.state = State::kStarted;
@@ -199,7 +202,8 @@ std::vector<uint64_t> WriteOrder::list_awaited_tokens(uint64_t token) const {
   std::vector<uint64_t> tokens;
   for (const auto& [older_token, older] : positions_) {
     if (older_token >= position.end_token) break;
-    if (older.request.blocks.overlaps(position.request.blocks) && is_awaited(older)) tokens.push_back(older_token);
+    if (older.request.blocks.overlaps(position.request.blocks) && is_awaited(position, older))
+      tokens.push_back(older_token);
   }
   return tokens;
 }

@@ -6,7 +6,7 @@
 //
 // Invariants:
 // - A write starts only when each overlapping write with a lower token has ended or can never start. Only a write whose
-//   client is certainly connected is not waited for: it is concurrent.
+//   client is certainly connected is not waited for: it is concurrent, unless its session is superseded.
 // - A reserved position is lost only if its holder has made no progress for its lease, and another write overlaps it.
 // - A large payload is sent only in its turn, when all overlapping writes with lower tokens have started. So a write
 //   that holds credit waits for none that needs credit.
@@ -131,7 +131,7 @@ class WriteOrder {
     BlockRange blocks;
   };
 
-  static bool is_awaited(const Position& older);
+  static bool is_awaited(const Position& position, const Position& older);
   // Returns false if is_blocking holds for an overlapping older position that has not lapsed. Otherwise the lapsed ones
   // for which it holds can no longer change the write's blocks.
   bool try_overtake(uint64_t token, TimePoint now, absl::FunctionRef<bool(const Position&)> is_blocking);

@@ -85,10 +85,7 @@ class RoutedSession::RemotePosition {
       : session_(session), address_(std::move(destination.remote_address)), deadline_(deadline) {}
   RemotePosition(const RemotePosition&) = delete;
   RemotePosition& operator=(const RemotePosition&) = delete;
-  ~RemotePosition() {
-    if (!must_return_) return;
-    session_.router_.spawn_task(send_notice(rpc_, address_, make_request(wire::ForwardRequest::RETURN_TOKEN)));
-  }
+  ~RemotePosition() { return_position(); }
 
   // Returns the foreign token.
   Task<Result<uint64_t>> take_position(const RoutedWrite& write) {
@@ -115,10 +112,16 @@ class RoutedSession::RemotePosition {
     const auto reply = co_await rpc_.call(kForward, address_, make_request(wire::ForwardRequest::RENEW_TOKEN),
                                           {.timeout = kRenewalInterval});
     if (reply && reply->body.turn() == wire::ForwardResponse::TURN_TAKEN) turn_ = wire::ForwardResponse::TURN_TAKEN;
+    // A reload of the owner must not wait for a write that will never be sent.
+    if (!is_sent_ && (has_error(reply, ErrorCode::kNotOwner) || has_error(reply, ErrorCode::kConflict))) {
+      turn_ = wire::ForwardResponse::TURN_PENDING;
+      return_position();
+    }
   }
 
   Task<Result<>> submit_write(WriteRequest request, WriteParts& unstarted_parts) {
     CO_RETURN_IF_ERROR(co_await wait_for_turn());
+    is_sent_ = true;
     const auto reply = co_await send_write(request);
     if (reply) {
       must_return_ = false;
@@ -142,6 +145,11 @@ class RoutedSession::RemotePosition {
   }
 
  private:
+  void return_position() {
+    if (!std::exchange(must_return_, false)) return;
+    session_.router_.spawn_task(send_notice(rpc_, address_, make_request(wire::ForwardRequest::RETURN_TOKEN)));
+  }
+
   wire::ForwardRequest make_request(wire::ForwardRequest::Operation operation, const WriteRequest& write = {}) const {
     wire::ForwardRequest request = session_.make_request(operation, write.offset, write.size_bytes);
     request.set_is_deferred(is_deferred_);
@@ -231,13 +239,14 @@ class RoutedSession::RemotePosition {
   TimePoint confirmation_time_;
   wire::ForwardResponse::Turn turn_ = wire::ForwardResponse::TURN_UNSUPPORTED;
   bool is_deferred_ = false;
+  bool is_sent_ = false;
   bool must_return_ = true;  // The owner may have issued a token whose reply has not arrived.
 };
 
 // Every later write overlaps a position of unknown range, so none waits for that of a host that is known to be slow.
 Duration RoutedSession::choose_lease(const RoutedWrite& write) const {
-  if (runtime_.now() < position_loss_time_ + kLeaseExtensionPeriod) return extended_lease_;
-  return has_slow_source_ && has_unknown_range(write.request) ? Duration::zero() : kMinLease;
+  if (has_unknown_range(write.request)) return has_slow_source_ ? Duration::zero() : kMinLease;
+  return runtime_.now() < position_loss_time_ + kLeaseExtensionPeriod ? extended_lease_ : kMinLease;
 }
 
 template <typename Position>

@@ -295,21 +295,30 @@ TEST_F(NbdCloseTest, DisconnectFinishesRequestsOfAClientThatHasGone) {
   EXPECT_EQ(resume_volume(), "ab");
 }
 
-// The first replies cannot be sent, long before the server reads NBD_CMD_DISC.
-TEST_F(NbdCloseTest, DisconnectFinishesUnreadRequestsOfAClientThatHasGone) {
-  start_writes(1);
-  std::string requests;
-  for (uint64_t offset = 2; offset < 200; ++offset) requests += encode_write(offset, "c");
-  send(requests + encode_request(kDisconnect, 0, 0));
-  simulator.run_for(10ms);
-  socket.reset();
-  for (int count = 0; count < 200; ++count) {
+// The first replies cannot be sent, long before the server reads the end of the input.
+class NbdBacklogCloseTest : public NbdCloseTest {
+ protected:
+  std::string close_behind_writes(const std::string& last_request) {
+    start_writes(1);
+    std::string requests;
+    for (uint64_t offset = 2; offset < 200; ++offset) requests += encode_write(offset, "c");
+    send(requests + last_request);
     simulator.run_for(10ms);
-    volume.is_running.set();
-    volume.is_running.reset();
+    socket.reset();
+    for (int count = 0; count < 200; ++count) {
+      simulator.run_for(10ms);
+      volume.is_running.set();
+      volume.is_running.reset();
+    }
+    return resume_volume();
   }
-  EXPECT_EQ(resume_volume(), "ab" + std::string(198, 'c'));
+};
+
+TEST_F(NbdBacklogCloseTest, DisconnectFinishesUnreadWrites) {
+  EXPECT_EQ(close_behind_writes(encode_request(kDisconnect, 0, 0)), "ab" + std::string(198, 'c'));
 }
+
+TEST_F(NbdBacklogCloseTest, AbruptCloseDropsUnreadWrites) { EXPECT_LT(close_behind_writes("").size(), 5); }
 
 TEST_F(NbdCloseTest, AbruptCloseDropsRequests) {
   start_writes(8);

@@ -145,6 +145,15 @@ TEST_F(WriteOrderStepTest, WriteOfAConnectedClientIsConcurrent) {
   EXPECT_EQ(order.try_start(token, kStartTime), WriteOrder::Decision::kStart);
 }
 
+TEST_F(WriteOrderStepTest, WriteOfASupersededConnectionIsAwaited) {
+  const Sender sender;
+  add_arrived_write(
+      {.session = 1, .writer_generation = order.add_exclusive_writer(), .blocks = {0, 1}, .sender = &sender});
+  const uint64_t token =
+      add_arrived_write({.session = 2, .writer_generation = order.add_exclusive_writer(), .blocks = {0, 1}});
+  EXPECT_EQ(order.try_start(token, kStartTime), WriteOrder::Decision::kWait);
+}
+
 TEST_F(WriteOrderStepTest, WriteThatHoldsCreditOutOfItsTurnIsRefused) {
   const uint64_t older_token = order.take_position({.session = 1, .blocks = {0, 1}}, kStartTime).value();
   const uint64_t token = add_arrived_write({.session = 2, .blocks = {0, 1}, .may_arrive_out_of_turn = true});
