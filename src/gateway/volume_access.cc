@@ -23,6 +23,11 @@ wire::LocateVolumeRequest make_locate_request(uint32_t volume) {
 
 }  // namespace
 
+void VolumeAccess::Client::bind_to_cluster_key(const KeySet& keys) {
+  if (const auto credential = VolumeCredential::parse_username(username_))
+    cluster_key_ = credential->choose_cluster_key(keys);
+}
+
 Task<Result<std::unique_ptr<Session>>> VolumeAccess::Client::open_session(std::string export_name) {
   const std::string volume_name = strip_snapshot_name(export_name);
   Grant* grant = nullptr;
@@ -31,6 +36,7 @@ Task<Result<std::unique_ptr<Session>>> VolumeAccess::Client::open_session(std::s
     credential_id = credential->id;
     CO_ASSIGN_OR_RETURN(grant, co_await access_.find_grant(*credential, !volume_name.contains(kExportSeparator)));
   }
+  if (is_key_retired(access_.get_keys())) grant = nullptr;
   if (grant == nullptr || !has_name(grant->volume, volume_name)) {
     access_.runtime_.count_event("nbd.access_refused");
     co_return make_error(ErrorCode::kUnauthenticated, "the credentials of {:?} {}", username_,
@@ -157,7 +163,11 @@ Task<> VolumeAccess::follow_revocations() {
 Task<> VolumeAccess::check_grants() {
   const TimePoint now = runtime_.now();
   wire::CheckCredentialsRequest request;
+  const KeySet keys = get_keys();
   for (auto& [credential, grant] : grants_) {
+    for (Client& client : grant.clients) {
+      if (client.is_key_retired(keys)) client.revoked_.set();
+    }
     if (!grant.clients.empty()) grant.last_use_time = now;
     if (grant.checked_version == latest_version_) continue;
     auto& entry = *request.add_credentials();

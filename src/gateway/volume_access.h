@@ -28,6 +28,8 @@ class VolumeAccess {
     Client(VolumeAccess& access, SessionProvider& sessions, std::string username, Event& revoked)
         : access_(access), sessions_(sessions), username_(std::move(username)), revoked_(revoked) {}
 
+    // Ends the client's access once its credential's cluster key is retired. keys are those of its handshake.
+    void bind_to_cluster_key(const KeySet& keys);
     // Returns kUnauthenticated unless export_name names the volume of the username, or one of its snapshots.
     Task<Result<std::unique_ptr<Session>>> open_session(std::string export_name) override;
     // Returns the volume of the username, or kUnauthenticated. The pointer is valid until the caller suspends.
@@ -36,10 +38,13 @@ class VolumeAccess {
    private:
     friend class VolumeAccess;
 
+    bool is_key_retired(const KeySet& keys) const { return cluster_key_ && !keys.contains(*cluster_key_); }
+
     VolumeAccess& access_;
     SessionProvider& sessions_;
     std::string username_;
     Event& revoked_;
+    std::optional<Secret> cluster_key_;
   };
 
   // For queries through a node, while only this gateway is cut off from the controllers.
@@ -58,6 +63,7 @@ class VolumeAccess {
         relay_(relay),
         tasks_(runtime) {}
 
+  KeySet get_keys() const { return cluster_key_.get_keys(); }
   // Returns the pre-shared key of any well-formed username, revoked or not.
   std::optional<Secret> find_key(std::string_view username) const;
   // From the controller. It succeeds once no revoked credential of the request's volumes has a grant or a connection.

@@ -1,8 +1,16 @@
 #include "protocol/data_key_client.h"
 
+#include <fmt/ranges.h>
+
 #include "protocol/key_methods.h"
 
 namespace strew {
+
+std::string sign_revocations(const Secret& cluster_key, const wire::SyncDataKeysRequest& request) {
+  const std::string context =
+      fmt::format("strew revocations v1:{:08x}", fmt::join(request.revoked_gateway_key_ids(), ""));
+  return std::string(to_string_view(derive_secret(cluster_key, context)));
+}
 
 DataKeyClient::DataKeyClient(RpcClient& rpc, ControllerClient& controller, std::shared_ptr<DataKeyStore> store)
     : rpc_(rpc),
@@ -48,6 +56,9 @@ Task<Result<>> DataKeyClient::exchange_keys(bool is_from_controller) {
   for (const DataKeyCopy& copy : store_->list_copies()) {
     *request.add_copies() = wrapping_key.wrap_key(copy.key, copy.cluster_id);
   }
+  for (const GatewayKeyId id : store_->list_revocations()) request.add_revoked_gateway_key_ids(std::to_underlying(id));
+  if (!request.revoked_gateway_key_ids().empty())
+    request.set_revocation_signature(sign_revocations(keys.active, request));
   CO_ASSIGN_OR_RETURN(const wire::SyncDataKeysResponse reply, co_await controller_.call(kSyncDataKeys, request));
   for (const wire::WrappedDataKey& wrapped : reply.keys()) {
     CO_ASSIGN_OR_RETURN(const DataKey key, store_->unwrap_key(wrapped));

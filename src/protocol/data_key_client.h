@@ -10,6 +10,10 @@
 
 namespace strew {
 
+// Proves that the request's revoked_gateway_key_ids come from a holder of the key, so that no gateway key can revoke
+// another.
+std::string sign_revocations(const Secret& cluster_key, const wire::SyncDataKeysRequest& request);
+
 class DataKeyClient {
  public:
   // The ring starts with the store's copies, of which none is current. store may be null.

@@ -15,7 +15,7 @@ from inspection import find_log_events
 from key_steps import get_data_key_ids, list_key_files, make_hypervisor, make_machine, move_process
 from support import assert_fully_redundant, assert_refused, connect_nbd, create_filled_load, wait_for_command
 from tests.system import raw_nvme
-from volume_content import open_volume
+from volume_content import is_readable, open_volume
 
 CONTENDED_BLOCK_COUNT = 256
 
@@ -130,6 +130,26 @@ def test_tls_credentials_of_both_keys_work_until_the_old_key_is_retired(start_cl
     connect_with("new")
     with pytest.raises(nbd.Error):
         connect_with("old")
+
+
+def test_forced_retirement_closes_the_tls_connections_of_the_old_key_only(start_cluster, data_directory):
+    cluster = start_cluster(nbd_transport="tls")
+    cluster.run_command("volume", "create", "vm1", "--size", MIB)
+
+    def connect_with_new_credentials(name):
+        cluster.run_command("volume", "credentials", "vm1", data_directory / name, "--new")
+        uri = cluster.run_command("volume", "uri", "vm1", "--credentials", data_directory / name).strip()
+        return [connect_nbd(uri), connect_nbd(uri.split("?")[0] + f"?tls-certificates={data_directory / name}")]
+
+    old_handles = connect_with_new_credentials("old")
+    for step in ("add", "activate"):
+        wait_for_keys(cluster, cluster.query_object("key", step))
+    new_handles = connect_with_new_credentials("new")
+    renew_etcd_certificates(cluster)
+    assert all(map(is_readable, old_handles))
+    wait_for_keys(cluster, cluster.query_object("key", "retire", "--force"))
+    wait_until(lambda: not any(map(is_readable, old_handles)), "the connections of the old key are closed", 10)
+    assert all(map(is_readable, new_handles))
 
 
 def test_rotation_does_not_start_from_an_outdated_key_file(cluster):

@@ -3,6 +3,8 @@
 import contextlib
 import hashlib
 
+import nbd
+
 from bench.local_cluster import MIB
 from support import connect_nbd
 
@@ -12,6 +14,14 @@ def open_volume(cluster, name, gateway=None):
     handle = connect_nbd(cluster.get_uri(name, gateway))
     yield handle
     handle.shutdown()
+
+
+def is_readable(handle):
+    try:
+        handle.pread(1, 0)
+    except nbd.Error:
+        return False
+    return True
 
 
 def read_volume(cluster, name, gateway=None):

@@ -6,6 +6,7 @@
 
 #include "controller/control_log/history_check.h"
 #include "controller/control_log/record_stream.h"
+#include "controller/keys/token_table.h"
 #include "controller/store/version_1_check.h"
 #include "protocol/control_epoch.h"
 #include "protocol/control_lineage.h"
@@ -57,6 +58,7 @@ class StateRecovery {
       CO_ASSIGN_OR_RETURN(image, co_await read_newest_state());
     }
     runtime_.count_event("control_recovery.state_read");
+    if (is_forced_ && !has_quorum(read_holders(image))) invalidate_tokens(image);
     CO_RETURN_IF_ERROR(preserve_active_version(image));
     // Without a quorum, the next leader could neither verify its state nor replace the holders.
     if (!has_quorum(read_holders(image))) image.set_value(make_state_key(kHoldersKey), std::nullopt);

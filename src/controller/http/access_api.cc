@@ -44,6 +44,8 @@ Result<> authorize_request(const ControlState& state, wire::ApiRequest& request)
   if (request.sender().token_hash().empty()) return {};
   // An outdated state may lack a token, or have a revoked one.
   RETURN_IF_ERROR(state.store.check_current());
+  if (!state.verifier.is_verified())
+    return make_error(ErrorCode::kUnavailable, "named tokens are refused until the nodes confirm that etcd is current");
   const stored::ApiToken* token = state.tokens.find_token(request.sender().token_hash());
   if (token == nullptr) return make_error(ErrorCode::kUnauthenticated, "the bearer token is unknown or revoked");
   request.mutable_sender()->set_tenant(token->tenant());

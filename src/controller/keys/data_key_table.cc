@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/data_key_client.h"
+
 namespace strew {
 namespace {
 
@@ -13,7 +15,7 @@ constexpr Duration kFirstHoldersPollInterval = 10ms;
 }  // namespace
 
 DataKeyTable::DataKeyTable(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store,
-                           const DiskRegistry& registry, const GatewayKeyTable& gateway_keys)
+                           const DiskRegistry& registry, GatewayKeyTable& gateway_keys)
     : runtime_(runtime),
       settings_(settings),
       store_(store),
@@ -133,6 +135,11 @@ Task<Result<wire::SyncDataKeysResponse>> DataKeyTable::sync_keys(const wire::Syn
       co_return make_error(ErrorCode::kUnavailable, "the data key waits for the holders of the control state");
     }
     co_await sleep_for(kFirstHoldersPollInterval);
+  }
+  for (const Secret& key : settings_.cluster_key.get_keys().list_keys()) {
+    if (request.revoked_gateway_key_ids().empty() || request.revocation_signature() != sign_revocations(key, request))
+      continue;
+    for (const uint32_t id : request.revoked_gateway_key_ids()) gateway_keys_.restore_revocation(id);
   }
   const std::string& cluster_id = registry_.get_cluster_id();
   for (const DataKeyCopy& copy : key_store_->list_copies()) {

@@ -19,7 +19,7 @@ namespace strew {
 class DataKeyTable {
  public:
   DataKeyTable(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store, const DiskRegistry& registry,
-               const GatewayKeyTable& gateway_keys);
+               GatewayKeyTable& gateway_keys);
 
   Task<Result<>> load();
   // Follows the changes of the cluster key, and applies revocations to this process. Precondition: the state is
@@ -44,7 +44,7 @@ class DataKeyTable {
   const ControllerSettings& settings_;
   LeaderStore& store_;
   const DiskRegistry& registry_;
-  const GatewayKeyTable& gateway_keys_;
+  GatewayKeyTable& gateway_keys_;
   const std::shared_ptr<DataKeyStore> key_store_;
   stored::DataKeys record_;
   std::map<uint32_t, DataKey> unwrapped_keys_;  // By ID. Each is in record_.

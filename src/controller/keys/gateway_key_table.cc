@@ -55,6 +55,17 @@ Result<stored::GatewayKey> GatewayKeyTable::revoke_key(const std::string& name) 
   return key;
 }
 
+void GatewayKeyTable::restore_revocation(uint32_t id) {
+  const auto found = keys_.find(id);
+  if (found == keys_.end() ? id == 0 || keys_.size() >= kMaxKeyCount : found->second.is_revoked()) return;
+  stored::GatewayKey key = found == keys_.end() ? stored::GatewayKey() : found->second;
+  key.set_id(id);
+  key.set_is_revoked(true);
+  store_.stage_put(make_numbered_key(kGatewayKeyPrefix, id), key);
+  index_key(key);
+  runtime_.get_logger().warn("gateway_key_revocation_restored id={:08x} name={:?}", id, key.name());
+}
+
 Result<stored::GatewayKey> GatewayKeyTable::get_key(const std::string& name) const {
   for (const auto& [id, key] : keys_) {
     if (key.name() == name && !key.is_revoked()) return key;

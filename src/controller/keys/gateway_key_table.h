@@ -21,6 +21,8 @@ class GatewayKeyTable {
   // Does nothing if the name has a key that is not revoked.
   Result<> issue_key(const std::string& name, uint64_t unix_seconds);
   Result<stored::GatewayKey> revoke_key(const std::string& name);
+  // For a revocation that a process has stored. A forced recovery may have lost it, and also the issue of its key.
+  void restore_revocation(uint32_t id);
   // Returns kNotFound unless the name has a key that is not revoked.
   Result<stored::GatewayKey> get_key(const std::string& name) const;
   const std::map<uint32_t, stored::GatewayKey>& get_keys() const { return keys_; }

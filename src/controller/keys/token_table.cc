@@ -10,6 +10,7 @@ namespace strew {
 namespace {
 
 constexpr char kTokenKeyPrefix[] = "token/";
+constexpr char kInvalidTokensKey[] = "tokens-are-invalid";
 constexpr std::string_view kTokenPrefix = "strew_";
 constexpr size_t kSecretDigitCount = 2 * sizeof(Secret);
 constexpr size_t kMaxRedactedBytes = 256;
@@ -34,8 +35,22 @@ std::string redact_secrets(std::string_view text) {
   return truncate_text(redacted, kMaxRedactedBytes);
 }
 
+void invalidate_tokens(StateImage& image) {
+  const std::string prefix = make_state_key(kTokenKeyPrefix);
+  const auto first = image.get_values().lower_bound(prefix);
+  if (first == image.get_values().end() || !first->first.starts_with(prefix)) return;
+  image.set_value(make_state_key(kInvalidTokensKey), encode_stored_value(wire::Empty()));
+}
+
 Task<Result<>> TokenTable::load() {
   CO_ASSIGN_OR_RETURN(const auto tokens, co_await store_.load<stored::ApiToken>(kTokenKeyPrefix));
+  CO_ASSIGN_OR_RETURN(const auto markers, co_await store_.load<wire::Empty>(kInvalidTokensKey));
+  if (!markers.empty()) {
+    // The marker is erased last, so that a later term finishes an interrupted revocation.
+    for (const stored::ApiToken& token : tokens) store_.stage_erase(kTokenKeyPrefix + token.name());
+    store_.stage_erase(kInvalidTokensKey);
+    co_return {};
+  }
   for (const stored::ApiToken& token : tokens) {
     tokens_by_name_[token.name()] = token;
     names_by_hash_[token.hash()] = token.name();

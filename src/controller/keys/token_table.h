@@ -14,6 +14,9 @@ std::optional<std::string> hash_token(std::string_view token);
 // Masks each run of hexadecimal digits as long as a key, which a caller may paste where a name belongs, and truncates.
 std::string redact_secrets(std::string_view text);
 
+// For a recovered state that may lack revocations. It sets one key, for which the next leader revokes all tokens.
+void invalidate_tokens(StateImage& image);
+
 class TokenTable {
  public:
   static constexpr size_t kMaxTokenCount = 10'000;

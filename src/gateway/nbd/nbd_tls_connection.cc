@@ -24,6 +24,7 @@ TlsConnection::TlsConnection(Runtime& runtime, SessionProvider& sessions, Volume
 
 Task<> TlsConnection::run(std::unique_ptr<Socket> transport, std::optional<NbdNegotiation> negotiation,
                           Event& is_stopping) {
+  const KeySet keys = access_.get_keys();  // A client may delay its handshake until its key is retired.
   if (negotiation) {
     socket_.emplace(std::move(transport), negotiation->tls_session.value());
     negotiation->tls_session.reset();
@@ -31,7 +32,7 @@ Task<> TlsConnection::run(std::unique_ptr<Socket> transport, std::optional<NbdNe
     negotiation = co_await authenticate_client(std::move(transport), is_stopping);
   }
   if (!negotiation) co_return;
-  co_await serve_client(std::move(*negotiation), is_stopping);
+  co_await serve_client(std::move(*negotiation), keys, is_stopping);
   if (!has_moved_) (void)co_await await_with_deadline(socket_->shut_down(), runtime_.now() + kShutdownTimeout);
 }
 
@@ -64,9 +65,10 @@ Task<Result<NbdNegotiation>> TlsConnection::start_tls(std::unique_ptr<Socket> tr
 }
 
 // A revocation destroys the Connection, which drops its requests.
-Task<> TlsConnection::serve_client(NbdNegotiation negotiation, Event& is_stopping) {
+Task<> TlsConnection::serve_client(NbdNegotiation negotiation, KeySet keys, Event& is_stopping) {
   Event ended;
   VolumeAccess::Client client(access_, sessions_, socket_->get_peer_name(), ended);
+  client.bind_to_cluster_key(keys);
   Connection connection(runtime_, *socket_, client, admission_, settings_, std::move(negotiation),
                         &socket_->get_transport());
   TaskScope scope(runtime_);

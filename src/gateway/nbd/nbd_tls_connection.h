@@ -20,7 +20,7 @@ class TlsConnection {
  private:
   Task<std::optional<NbdNegotiation>> authenticate_client(std::unique_ptr<Socket> transport, Event& is_stopping);
   Task<Result<NbdNegotiation>> start_tls(std::unique_ptr<Socket> transport);
-  Task<> serve_client(NbdNegotiation negotiation, Event& is_stopping);
+  Task<> serve_client(NbdNegotiation negotiation, KeySet keys, Event& is_stopping);
 
   Runtime& runtime_;
   SessionProvider& sessions_;

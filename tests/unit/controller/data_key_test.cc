@@ -1,4 +1,5 @@
 // A data key is durable before any caller has it, and no sequence of losses replaces or removes it.
+#include "protocol/data_key_client.h"
 #include "protocol/data_key_store.h"
 #include "protocol/key_methods.h"
 #include "tests/unit/controller/test_cluster.h"
@@ -36,6 +37,22 @@ TEST_F(DataKeyTest, KeyIsCreatedOnceAndOutlivesItsLeader) {
   restart_controllers();
   EXPECT_EQ(sync_keys().value(), secrets);
   EXPECT_EQ(count_events("data_key_created"), 1);
+}
+
+TEST_F(DataKeyTest, LostRevocationIsRestoredOnlyByAHolderOfTheClusterKey) {
+  start_cluster();
+  wire::SyncDataKeysRequest request;
+  request.set_wrapping_key_id(caller_key.id);
+  request.add_revoked_gateway_key_ids(7);
+  const Secret cluster_key = ClusterKey().fixed_key;
+  request.set_revocation_signature(sign_revocations(derive_gateway_key(cluster_key, GatewayKeyId{8}), request));
+  EXPECT_THAT(call(kSyncDataKeys, request).value().revoked_gateway_key_ids(), testing::IsEmpty());
+  request.set_revocation_signature(sign_revocations(cluster_key, request));
+  for (int count = 0; count < 2; ++count)
+    EXPECT_THAT(call(kSyncDataKeys, request).value().revoked_gateway_key_ids(), testing::ElementsAre(7));
+  restart_controllers();
+  request.clear_revoked_gateway_key_ids();
+  EXPECT_THAT(call(kSyncDataKeys, request).value().revoked_gateway_key_ids(), testing::ElementsAre(7));
 }
 
 TEST_F(DataKeyTest, KeyIsWithheldUntilAWriteQuorumOfHoldersHasIt) {
