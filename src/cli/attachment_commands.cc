@@ -27,6 +27,7 @@ Result<> print_connect_commands(const Json& attachment) {
 Result<> attach_nvme_host(const Config& config, const AttachmentOptions& options, OutputFormat format) {
   Json body = {{"host_nqn", options.host_nqn}, {"gateways", options.gateway_names}};
   if (options.unauthenticated_address) body["unauthenticated_address"] = *options.unauthenticated_address;
+  if (options.replaces_secret) body["new_secret"] = true;
   ASSIGN_OR_RETURN(const Json attachment,
                    ApiClient(config).call_for_volume("POST", "attachments", options.volume_name, body));
   print_object(format, attachment);

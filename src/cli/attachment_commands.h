@@ -11,6 +11,7 @@ struct AttachmentOptions {
   std::string host_nqn;
   std::vector<std::string> gateway_names;
   std::optional<std::string> unauthenticated_address;
+  bool replaces_secret = false;
   bool detaches_all = false;
 };
 

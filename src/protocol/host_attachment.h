@@ -28,7 +28,7 @@ std::string format_uuid(const Uuid& uuid);
 enum class ChapRole : uint8_t { kHost, kController };
 
 // The secret with which role proves itself. It is the same for all volumes of a host, whose configuration has only one.
-// A tenant's token gets other secrets, because it can name any host.
+// A tenant's token gets other secrets, because it can name any host. tenant is the attachment's secret_tenant.
 Secret derive_chap_secret(const Secret& cluster_key, ChapRole role, std::string_view host_nqn, std::string_view tenant);
 // In the representation that nvme-cli takes.
 std::string format_chap_secret(const Secret& secret);

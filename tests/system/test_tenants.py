@@ -111,6 +111,8 @@ def test_token_sees_and_changes_only_its_tenant(cluster, monkeypatch):
                 headers={"Authorization": f"Bearer {token}"})[1]
         assert_refused(cluster, "cannot assign volumes", "volume", "assign", "own", "--tenant", "acme")
         assert_refused(cluster, "cannot change I/O limits", "volume", "limit", "own", "--iops", 0)
+        for option in (["--iops", 100], ["--bandwidth", "1G"]):
+            assert_refused(cluster, "cannot change I/O limits", "volume", "create", "new", "--size", "1M", *option)
     assert len(cluster.query_list("trash", "list")) == 2
 
     def fetch_as_tenant(path):
@@ -175,5 +177,33 @@ def test_deleted_volumes_are_bounded_too(cluster):
         assert call_api(cluster, "DELETE", "/v1/volumes/vm")[0] == 200
     creation = ["volume", "create", "vm", "--size", "1M", "--tenant", "acme"]
     assert_refused(cluster, "acme has 101 deleted volumes", *creation)
+    cluster.run_command("trash", "restore", "vm")  # It adds no record, so the bound does not apply.
+    cluster.run_command("volume", "delete", "vm")
     cluster.run_command("trash", "purge", cluster.query_list("trash", "list")[0]["entry"])
     cluster.run_command(*creation)
+
+
+def test_snapshots_beyond_the_size_quota_refuse_further_ones_and_no_write(cluster):
+    def get_snapshot_bytes():
+        return cluster.query_object("tenant", "show", "acme")["snapshot_bytes"]
+
+    cluster.run_command("tenant", "create", "acme")
+    for name, size in (("vm", "2M"), ("empty", "1M")):
+        cluster.run_command("volume", "create", name, "--size", size, "--tenant", "acme")
+    with open_volume(cluster, "vm") as handle:
+        for index in range(4):
+            handle.pwrite(os.urandom(2 * MIB), 0)
+            cluster.run_command("snapshot", "create", "vm", f"s{index}")
+    wait_until(lambda: get_snapshot_bytes() == 6 * MIB, "the usage is reported")
+    cluster.run_command("tenant", "limit", "acme", "--size", "5M")
+    for command in (["snapshot", "create", "vm", "next"], ["snapshot", "create", "empty", "next"],
+                    ["volume", "clone", "vm", "copy"]):
+        assert_refused(cluster, "tenant acme retain 6291456 bytes", *command)
+    cluster.run_command("volume", "clone", "vm@s0", "copy")
+    cluster.run_command("snapshot", "delete", "vm", "s1")
+    wait_until(lambda: get_snapshot_bytes() == 4 * MIB, "the snapshot's blocks are released")
+    cluster.run_command("snapshot", "create", "vm", "next")
+    cluster.run_command("volume", "delete", "vm", "--force")
+    assert_refused(cluster, "tenant acme retain", "snapshot", "create", "copy", "next")
+    with open_volume(cluster, "copy") as handle:
+        handle.pwrite(os.urandom(2 * MIB), 0)

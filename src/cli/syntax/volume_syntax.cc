@@ -83,6 +83,8 @@ void add_attachment_commands(CommandLine& cli, CLI::App& volume) {
       .add_option("--unauthenticated-address", attachment_options.unauthenticated_address,
                   "For a kernel without DH-HMAC-CHAP: admit the host from this address, without a secret")
       ->type_name("IP");
+  attach.add_flag("--new-secret", attachment_options.replaces_secret,
+                  "Revoke the host's secrets, and print new ones. The host must have no attachment");
   CLI::App& detach = add_named("detach", "Exclude an NVMe/TCP host, and wait until it cannot write", detach_nvme_host);
   detach.add_flag("--all", attachment_options.detaches_all, "Every attached host")->excludes(add_host_option(detach));
   add_named("attachments", "List the NVMe/TCP hosts of a volume", list_nvme_hosts);

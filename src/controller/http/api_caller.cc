@@ -20,7 +20,8 @@ constexpr Duration kLeaderProbeTimeout = 500ms;
 bool may_need_takeover(const wire::ApiRequest& request) {
   return request.path().contains(kGroupSeparator) || request.path().ends_with("/fence") ||
          request.path().ends_with("/rollback") || request.path().ends_with("/rename") ||
-         request.path().ends_with("/restore") || request.path().starts_with("/v1/receives") ||
+         request.path().ends_with("/restore") || request.path().ends_with("/assign") ||
+         request.path().starts_with("/v1/receives") ||
          (request.method() == "PATCH" && request.path().starts_with("/v1/volumes/")) ||
          (request.method() == "DELETE" &&
           (request.path().starts_with("/v1/volumes/") || request.path().starts_with("/v1/credentials/")));

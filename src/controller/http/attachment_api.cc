@@ -124,21 +124,30 @@ const wire::HostAttachment* find_attached_host(const wire::VolumeRecord& record,
   return found == record.host_attachments().end() ? nullptr : &*found;
 }
 
+Result<std::string> get_secret_scope(const ControlState& state, const Command& command, const std::string& host_nqn) {
+  return state.catalog.get_tenants().get_secret_scope(command.get_caller_tenant(), host_nqn);
+}
+
 Result<> attach_host(ControlState& state, const VolumeCatalog::Volume& volume, const Command& command) {
   const Json& body = command.get_body();
   const wire::VolumeRecord& record = volume.get_record();
   wire::HostAttachment attachment;
-  attachment.set_secret_tenant(command.get_caller_tenant());
   attachment.set_secret_key_id(compute_key_id(state.settings.cluster_key.get_keys().active));
   ASSIGN_OR_RETURN(*attachment.mutable_host_nqn(), get_host_field(body));
+  ASSIGN_OR_RETURN(*attachment.mutable_secret_tenant(), get_secret_scope(state, command, attachment.host_nqn()));
+  ASSIGN_OR_RETURN(const std::optional<bool> new_secret, get_boolean_field(body, "new_secret"));
   ASSIGN_OR_RETURN(*attachment.mutable_unauthenticated_address(), get_address_field(body));
   ASSIGN_OR_RETURN(*attachment.mutable_portals(), get_requested_portals(state, body));
   ASSIGN_OR_RETURN(const std::string user, get_user_field(state, body));
   set_attachment_users(attachment, {user});
   if (const wire::HostAttachment* existing = find_attached_host(record, attachment.host_nqn())) {
+    if (new_secret == true) {
+      return make_error(ErrorCode::kConflict, "host {} is attached to volume {}: detach it from all volumes first",
+                        attachment.host_nqn(), record.name());
+    }
     // A tenant must not get the secret that the host has for other volumes.
     const bool may_know_secret =
-        command.get_caller_tenant().empty() || existing->secret_tenant() == command.get_caller_tenant();
+        command.get_caller_tenant().empty() || existing->secret_tenant() == attachment.secret_tenant();
     if (may_know_secret && existing->unauthenticated_address() == attachment.unauthenticated_address() &&
         (attachment.portals().empty() || std::ranges::equal(attachment.portals(), existing->portals()))) {
       const bool has_new_secrets = existing->secret_key_id() != attachment.secret_key_id();
@@ -154,7 +163,10 @@ Result<> attach_host(ControlState& state, const VolumeCatalog::Volume& volume, c
   if (attachment.portals().empty()) {
     ASSIGN_OR_RETURN(*attachment.mutable_portals(), choose_portals(state, record));
   }
-  return state.credentials.attach_host(volume, std::move(attachment));
+  if (new_secret == true && state.registry.get_active_version() < kSecondClusterVersion)
+    return make_error(ErrorCode::kConflict, "new_secret needs `strew upgrade finalize` first");
+  return state.credentials.attach_host(volume, std::move(attachment),
+                                       new_secret == true ? std::optional(command.get_caller_tenant()) : std::nullopt);
 }
 
 Result<> remove_users(ControlState& state, const VolumeCatalog::Volume& volume, const std::string& host_nqn,
@@ -214,7 +226,8 @@ Task<Result<Json>> handle_attach_request(ControlState& state, Command& command) 
   const wire::VolumeRecord& record = volume->get_record();
   const wire::HostAttachment* attachment = find_attached_host(record, host_nqn);
   const std::string& tenant = command.get_caller_tenant();
-  if (attachment == nullptr || (!tenant.empty() && attachment->secret_tenant() != tenant)) {
+  if (attachment == nullptr ||
+      (!tenant.empty() && attachment->secret_tenant() != get_secret_scope(state, command, host_nqn))) {
     co_return make_error(ErrorCode::kConflict, "host {} was attached, and another request has detached it", host_nqn);
   }
   const auto format_secret = [&](ChapRole role) {

@@ -14,6 +14,7 @@ namespace strew::api {
 namespace {
 
 constexpr size_t kMaxQuotedNameBytes = 200;
+constexpr std::string_view kSnapshotCreationPattern = "/v1/snapshots/VOLUME";
 
 std::string make_clients_key(VolumeId id) { return fmt::format("clients/{}", id); }
 
@@ -192,12 +193,14 @@ std::vector<std::string> Command::list_object_keys() const {
     return {"secret/" + get_name_field(body_).value_or(parameters_.name)};
   }
   if (route_.pattern.starts_with("/v1/tenants")) return {"tenant/" + get_name_field(body_).value_or(parameters_.name)};
-  if (const Result<std::string> name = get_name_field(body_)) keys.push_back("name/" + *name);
+  if (const Result<std::string> name = get_name_field(body_); name && route_.pattern != kSnapshotCreationPattern)
+    keys.push_back("name/" + *name);
   if (route_.pattern == kReceiveAbortPattern) {
     // A tenant must not delay the requests for a volume that it does not see.
     const VolumeCatalog::Volume* volume = state_.catalog.find_receiving_volume(parameters_.name);
     if (volume == nullptr) volume = state_.catalog.find_volume(parameters_.name).value_or(nullptr);
-    if (volume == nullptr || volume->is_visible_to(get_caller_tenant())) keys.push_back("name/" + parameters_.name);
+    const std::string key = "name/" + parameters_.name;
+    keys.push_back(volume != nullptr && volume->is_visible_to(get_caller_tenant()) ? key : make_tenant_key(key));
   }
   if (route_.scope == Scope::kLosses) keys.emplace_back("losses");
   if (route_.scope == Scope::kMembership) keys.push_back(fmt::format("machine/{}", find_machine_id(state_, *this)));
@@ -239,7 +242,17 @@ std::vector<std::string> Command::list_snapshot_keys() const {
 // A new snapshot undoes no other request, and a renewal repeats its capture, so frequent requests would starve it.
 std::vector<std::string> Command::list_conflict_keys() const {
   if (route_.pattern == kReceiveCommitPattern) return {};  // The record of the receive orders it.
-  return route_.pattern == "/v1/snapshots/VOLUME" ? list_snapshot_keys() : list_object_keys();
+  std::vector<std::string> keys =
+      route_.pattern == kSnapshotCreationPattern ? list_snapshot_keys() : list_object_keys();
+  if (get_caller_tenant().empty()) return keys;
+  for (size_t index = 0, key_count = keys.size(); index < key_count; ++index)
+    keys.push_back(make_tenant_key(keys[index]));
+  return keys;
+}
+
+std::string Command::make_tenant_key(const std::string& key) const {
+  const std::string prefix = get_caller_tenant().empty() ? "" : fmt::format("caller/{}/", get_caller_tenant());
+  return key.starts_with(prefix) ? key : prefix + key;
 }
 
 void Command::record_refusal(const Error& error) {
@@ -247,13 +260,7 @@ void Command::record_refusal(const Error& error) {
   std::vector<std::string> keys = list_object_keys();
   for (const std::string& name : split_volume_parameter()) keys.push_back("name/" + name);
   if (parameters_.trash_entry) keys.push_back("name/" + strip_export_suffix(*parameters_.trash_entry));
-  // Otherwise a tenant's refused requests could starve those of another.
-  std::erase_if(keys, [&](const std::string& key) {
-    const std::string_view prefix = "name/";
-    if (!key.starts_with(prefix)) return false;
-    const auto volume = state_.catalog.find_volume(key.substr(prefix.size()));
-    return volume && !(*volume)->is_visible_to(get_caller_tenant());
-  });
+  for (std::string& key : keys) key = make_tenant_key(key);
   state_.command_order.record_change(keys, state_.command_order.allocate_sequence(), state_.runtime.now());
 }
 

@@ -71,7 +71,8 @@ class Command {
   bool is_applied(Step step = Step::kMain) const;
   // Fails if the binding is stale, if the caller no longer sees its volumes, or if a receive excludes the request.
   Result<> check_binding();
-  // A refusal tells the client about the state too, so it makes earlier bindings stale as a change does.
+  // A refusal tells the client about the state too, so it makes earlier bindings stale as a change does. That of a
+  // tenant does so only within that tenant.
   void record_refusal(const Error& error);
   bool is_binding_stale() const { return is_binding_stale_; }
   // Calls change unless the step has taken effect or the binding is stale. If change fails, it has changed nothing.
@@ -101,6 +102,8 @@ class Command {
   // The objects that the request changes, and those whose later change makes its binding stale.
   std::vector<std::string> list_object_keys() const;
   std::vector<std::string> list_conflict_keys() const;
+  // Returns a key that orders only the requests of the caller's tenant, so that it cannot delay those of others.
+  std::string make_tenant_key(const std::string& key) const;
 
   ControlState& state_;
   const wire::ApiRequest& request_;

@@ -101,7 +101,7 @@ const std::vector<CommandRoute>& get_command_routes() {
       {"DELETE", "/v1/credentials/VOLUME", {"username"}, kVolume, handle_credential_revocation},
       {"POST",
        "/v1/attachments/VOLUME",
-       {"host_nqn", "gateways", "unauthenticated_address", "user"},
+       {"host_nqn", "gateways", "unauthenticated_address", "user", "new_secret"},
        kVolume,
        handle_attach_request},
       {"DELETE", "/v1/attachments/VOLUME", {"host_nqn", "all", "users"}, kVolume, handle_detach_request},

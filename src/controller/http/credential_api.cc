@@ -58,9 +58,10 @@ Task<Result<>> confirm_at_gateway(ControlState& state, wire::JournalRecord journ
       journal.gateway_name(), is_owner ? "stop it and run another gateway," : "stop it", reply.error().message);
 }
 
-// Has each running gateway with TLS close the connections of revoked credentials. A gateway that is silent and has lost
-// its lease may be stopped, or may regain that lease. The owner refuses what it forwards, but it reads snapshots itself
-// until its journal is fenced.
+}  // namespace
+
+// A gateway that is silent and has lost its lease may be stopped, or may regain that lease. The owner refuses what it
+// forwards, but it reads snapshots itself until its journal is fenced.
 Task<Result<>> close_revoked_connections(ControlState& state, VolumeId id) {
   CO_RETURN_IF_ERROR(co_await state.store.sync(kHolderQuorumTimeout));
   CO_ASSIGN_OR_RETURN(const auto* volume, find_volume_by_id(state, id));
@@ -85,8 +86,6 @@ Task<Result<>> close_revoked_connections(ControlState& state, VolumeId id) {
   for (const Result<>& result : results) CO_RETURN_IF_ERROR(result);
   co_return fenced;
 }
-
-}  // namespace
 
 Result<Json> handle_credentials_query(const ControlState& state, const wire::ApiRequest& request) {
   ASSIGN_OR_RETURN(const auto* volume,

@@ -13,4 +13,8 @@ Result<Json> handle_credentials_query(const ControlState& state, const wire::Api
 Task<Result<Json>> handle_credential_issue(ControlState& state, Command& command);
 Task<Result<Json>> handle_credential_revocation(ControlState& state, Command& command);
 
+// Has each running gateway with TLS close the connections of the volume's revoked credentials. Returns kBusy until
+// then.
+Task<Result<>> close_revoked_connections(ControlState& state, VolumeId id);
+
 }  // namespace strew::api

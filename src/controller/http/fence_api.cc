@@ -85,7 +85,9 @@ Task<Result<>> fence_volume(ControlState& state, Command& command, Command::Step
   for (const stored::CommandTarget& target : command.get_targets())
     CO_RETURN_IF_ERROR(find_volume_by_id(state, VolumeId{target.volume()}));
   const auto record_fences = [&]() -> Result<> {
-    for (const Volume* volume : command.list_volumes()) state.catalog.fence_volume(*volume);
+    // A rollback changes no snapshot, so a backup may go on.
+    for (const Volume* volume : command.list_volumes())
+      state.catalog.fence_volume(*volume, /*ends_snapshot_exports=*/step == Command::Step::kMain);
     return {};
   };
   CO_RETURN_IF_ERROR(command.apply(record_fences, step));

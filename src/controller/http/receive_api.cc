@@ -6,6 +6,7 @@
 #include "controller/http/fence_api.h"
 #include "controller/http/record_confirmation.h"
 #include "controller/http/snapshot_api.h"
+#include "controller/http/tenant_api.h"
 #include "controller/http/volume_api.h"
 #include "controller/http/volume_capture.h"
 #include "protocol/receive_names.h"
@@ -104,6 +105,7 @@ Task<Result<>> start_increment(ControlState& state, Command& command) {
   CO_ASSIGN_OR_RETURN(const stored::Receive receive, parse_receive(state, command.get_body()));
   if (receive.base_origin().empty()) co_return make_error(ErrorCode::kInvalidArgument, "base_origin is empty");
   CO_RETURN_IF_ERROR(state.receives.check_increment(*volume, receive));
+  CO_RETURN_IF_ERROR(check_retained_bytes(state, {volume}));
   const std::string staging_name = receive.volume_name() + kStagingSuffix;
   CO_RETURN_IF_ERROR(co_await wait_for_free_name(state, staging_name));
   const Result<> unused = co_await prepare_deletion(state, command, /*is_forced=*/false);

@@ -211,6 +211,7 @@ Task<Result<Json>> handle_snapshot_creation(ControlState& state, Command& comman
   while (true) {
     CO_ASSIGN_OR_RETURN(Json taken, describe_taken_snapshots(state, command, name));
     if (!taken.is_null()) co_return taken;
+    CO_RETURN_IF_ERROR(check_retained_bytes(state, command.list_volumes()));
     Result<std::vector<stored::Snapshot>> snapshots = co_await capture_volumes(state, command.list_volumes());
     if (command.is_applied()) continue;
     CO_RETURN_IF_ERROR(check_no_other_rollback(state, command));
@@ -230,6 +231,7 @@ Task<Result<Json>> handle_volume_clone_request(ControlState& state, Command& com
     CO_ASSIGN_OR_RETURN(const std::string tenant, choose_tenant(command, volume->durable.tenant()));
     CO_RETURN_IF_ERROR(state.catalog.get_tenants().check_quota(tenant, 1, volume->get_record().size_bytes()));
     const std::vector<const Volume*> sources = {volume};
+    CO_RETURN_IF_ERROR(check_retained_bytes(state, sources));
     auto captures = co_await capture_volumes(state, sources, SnapshotCatalog::get_base_content_version(*volume));
     CO_ASSIGN_OR_RETURN(volume, command.find_volume());
     Result<> result = captures ? Result<>() : std::unexpected(captures.error());

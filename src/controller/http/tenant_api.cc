@@ -1,7 +1,9 @@
 #include "controller/http/tenant_api.h"
 
 #include "controller/http/client_reports.h"
+#include "controller/http/credential_api.h"
 #include "controller/http/limits_api.h"
+#include "controller/http/record_confirmation.h"
 #include "controller/http/volume_api.h"
 #include "protocol/volume_name.h"
 
@@ -73,6 +75,33 @@ Result<> check_caller_has_no_tenant(const Command& command, std::string_view act
                     action);
 }
 
+// A deleted volume without clones counts only with its snapshots, which a restoration brings back. The trash frees the
+// rest when the cluster is full.
+Result<> check_retained_bytes(const ControlState& state, const std::vector<const VolumeCatalog::Volume*>& volumes) {
+  std::set<std::string> names;
+  for (const VolumeCatalog::Volume* volume : volumes) names.insert(volume->durable.tenant());
+  names.erase("");
+  for (const std::string& name : names) {
+    const TenantTable::Tenant& tenant = state.catalog.get_tenants().get_tenants().at(name);
+    const uint64_t limit_bytes = tenant.record.size_limit_bytes();
+    if (limit_bytes == 0) continue;
+    uint64_t retained_bytes = 0;
+    for (const VolumeId id : tenant.volume_ids) {
+      const VolumeCatalog::Volume& volume = *state.catalog.find_volume(id);
+      const auto& usage = volume.durable.usage();
+      retained_bytes += volume.is_deleted() && state.catalog.has_clones(volume)
+                            ? usage.stored_bytes() - std::min(usage.stored_bytes(), usage.garbage_bytes())
+                            : usage.snapshot_bytes();
+    }
+    if (retained_bytes <= limit_bytes) continue;
+    return make_error(ErrorCode::kConflict,
+                      "the snapshots and deleted volumes of tenant {} retain {} bytes, which exceeds its quota of {}: "
+                      "delete snapshots, or flatten the clones of deleted volumes",
+                      name, retained_bytes, limit_bytes);
+  }
+  return {};
+}
+
 Task<Result<Json>> handle_tenant_query(const ControlState& state, const wire::ApiRequest& request) {
   const std::map<std::string, TenantTable::Tenant>& tenants = state.catalog.get_tenants().get_tenants();
   if (!tenants.empty()) co_await wait_for_first_usages(state);
@@ -101,6 +130,9 @@ Task<Result<Json>> handle_tenant_creation(ControlState& state, Command& command)
   CO_ASSIGN_OR_RETURN(stored::Tenant record, parse_quotas(command.get_body(), {}));
   CO_ASSIGN_OR_RETURN(*record.mutable_name(), get_name_field(command.get_body()));
   record.set_created_unix_seconds(command.get_request().unix_seconds());
+  // An earlier leader would give a host other secrets for its next volume.
+  if (state.registry.get_active_version() >= kSecondClusterVersion)
+    record.mutable_secret_ids()->set_default_id(state.credentials.generate_id());
   CO_RETURN_IF_ERROR(command.apply([&] { return state.catalog.get_tenants().add_tenant(record); }));
   co_return describe_tenant(state, record.name());
 }
@@ -137,8 +169,20 @@ Task<Result<Json>> handle_volume_assignment(ControlState& state, Command& comman
     co_return make_error(ErrorCode::kInvalidArgument, "tenant must be a name, or an empty string for none");
   CO_ASSIGN_OR_RETURN(const std::string tenant, choose_tenant(command, ""));
   CO_ASSIGN_OR_RETURN(const auto* volume, command.find_volume());
-  CO_RETURN_IF_ERROR(command.apply([&] { return state.catalog.assign_volume(*volume, tenant); }));
-  co_return describe_volume(state, *volume);
+  const auto assign_volume = [&]() -> Result<> {
+    const std::string former_tenant = volume->durable.tenant();
+    RETURN_IF_ERROR(state.catalog.assign_volume(*volume, tenant));
+    if (!former_tenant.empty() && former_tenant != tenant) state.credentials.revoke_all_access(*volume);
+    return {};
+  };
+  CO_RETURN_IF_ERROR(command.apply(assign_volume));
+  Json description = describe_volume(state, *volume);
+  // This also holds for a command that is repeated after an unconfirmed revocation.
+  if (volume->get_record().revocation_count() != 0) {
+    CO_RETURN_IF_ERROR(co_await confirm_record(state, command.get_volume_id(), /*awaits_revoked_writes=*/true));
+    CO_RETURN_IF_ERROR(co_await close_revoked_connections(state, command.get_volume_id()));
+  }
+  co_return description;
 }
 
 }  // namespace strew::api

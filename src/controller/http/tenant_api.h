@@ -13,6 +13,9 @@ inline constexpr char kVolumeLimitField[] = "volume_limit";
 Result<std::string> choose_tenant(const Command& command, const std::string& default_tenant);
 // Returns kPermissionDenied for a tenant's token. action completes "cannot".
 Result<> check_caller_has_no_tenant(const Command& command, std::string_view action);
+// For a request that takes a snapshot of these volumes, or clones them. Returns kConflict while the snapshots and the
+// deleted volumes of one of their tenants retain more than its size quota.
+Result<> check_retained_bytes(const ControlState& state, const std::vector<const VolumeCatalog::Volume*>& volumes);
 
 Task<Result<Json>> handle_tenant_query(const ControlState& state, const wire::ApiRequest& request);
 Task<Result<Json>> handle_tenant_creation(ControlState& state, Command& command);

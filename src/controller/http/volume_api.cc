@@ -134,6 +134,8 @@ Result<Json> handle_volume_query(const ControlState& state, const wire::ApiReque
 
 Task<Result<Json>> handle_volume_creation(ControlState& state, Command& command) {
   CO_ASSIGN_OR_RETURN(const auto limits, parse_limits(command.get_body(), {}));
+  if (limits && (limits->requests_per_second() != 0 || limits->bytes_per_second() != 0))
+    CO_RETURN_IF_ERROR(check_caller_has_no_tenant(command, "change I/O limits"));
   CO_ASSIGN_OR_RETURN(const uint64_t size_bytes, get_size_field(command.get_body()));
   CO_ASSIGN_OR_RETURN(const std::string name, get_name_field(command.get_body()));
   CO_ASSIGN_OR_RETURN(const std::string tenant, choose_tenant(command, ""));

@@ -37,10 +37,16 @@ void CredentialCatalog::revoke_credentials(const VolumeCatalog::Volume& volume, 
                              volume.get_record().credential_ids_size());
 }
 
-Result<> CredentialCatalog::attach_host(const VolumeCatalog::Volume& volume, wire::HostAttachment attachment) {
+Result<> CredentialCatalog::attach_host(const VolumeCatalog::Volume& volume, wire::HostAttachment attachment,
+                                        const std::optional<std::string>& new_secret_tenant) {
   if (volume.get_record().host_attachments_size() >= kMaxHostAttachmentCount) {
     return make_error(ErrorCode::kConflict, "volume {} has the maximum of {} attached hosts; detach one",
                       volume.get_record().name(), kMaxHostAttachmentCount);
+  }
+  if (new_secret_tenant) {
+    RETURN_IF_ERROR(replace_host_secrets(*new_secret_tenant, attachment.host_nqn()));
+    attachment.set_secret_tenant(
+        catalog_.get_tenants().get_secret_scope(*new_secret_tenant, attachment.host_nqn()).value());
   }
   attachment.set_id(generate_id());
   attachment.set_fence_count(volume.get_record().fence_count());
@@ -99,6 +105,39 @@ void CredentialCatalog::detach_hosts(const VolumeCatalog::Volume& volume, const 
   });
   ++revocation_count_;
   runtime_.get_logger().info("host_detached volume={} host={:?}", volume.get_id(), host_nqn.value_or("all"));
+}
+
+void CredentialCatalog::revoke_all_access(const VolumeCatalog::Volume& volume) {
+  if (volume.get_record().credential_ids().empty() && volume.get_record().host_attachments().empty()) return;
+  catalog_.change_settings(volume.get_id(), [](wire::VolumeRecord& record) {
+    record.clear_credential_ids();
+    record.clear_host_attachments();
+    record.set_revocation_count(record.revocation_count() + 1);
+  });
+  ++revocation_count_;
+  runtime_.get_logger().info("access_revoked volume={}", volume.get_id());
+}
+
+Result<> CredentialCatalog::replace_host_secrets(const std::string& tenant, const std::string& host_nqn) {
+  TenantTable& tenants = catalog_.get_tenants();
+  ASSIGN_OR_RETURN(const std::string scope, tenants.get_secret_scope(tenant, host_nqn));
+  const auto has_secrets = [&](const wire::HostAttachment& attachment) {
+    return attachment.host_nqn() == host_nqn && attachment.secret_tenant() == scope;
+  };
+  const auto check_detached = [&](const auto& ids) -> Result<> {
+    for (const VolumeId id : ids) {
+      const wire::VolumeRecord& record = catalog_.find_volume(id)->get_record();
+      if (std::ranges::none_of(record.host_attachments(), has_secrets)) continue;
+      return make_error(ErrorCode::kConflict, "host {} is attached to volume {}: detach it from all volumes first",
+                        host_nqn, record.name());
+    }
+    return {};
+  };
+  RETURN_IF_ERROR(tenant.empty() ? check_detached(catalog_.list_all_ids())
+                                 : check_detached(tenants.get_tenants().at(tenant).volume_ids));
+  RETURN_IF_ERROR(tenants.set_host_secret_id(tenant, host_nqn, generate_id()));
+  runtime_.get_logger().info("host_secrets_replaced host={:?} tenant={:?}", host_nqn, tenant);
+  return {};
 }
 
 wire::CheckCredentialsResponse CredentialCatalog::check_credentials(

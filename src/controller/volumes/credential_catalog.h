@@ -28,18 +28,25 @@ class CredentialCatalog {
   // Revokes one credential, or without credential_id all of them.
   void revoke_credentials(const VolumeCatalog::Volume& volume, std::optional<uint64_t> credential_id);
   // Sets the ID and the fence count of the attachment, whose host must not have one.
-  Result<> attach_host(const VolumeCatalog::Volume& volume, wire::HostAttachment attachment);
+  // With new_secret_tenant, it first replaces the secrets that the tokens of that tenant get for the host.
+  Result<> attach_host(const VolumeCatalog::Volume& volume, wire::HostAttachment attachment,
+                       const std::optional<std::string>& new_secret_tenant);
   // Copies the secret_key_id of renewed to the attachment of its host.
   void renew_secrets(const VolumeCatalog::Volume& volume, const wire::HostAttachment& renewed);
   // Replaces the users of the attachment of host_nqn. An empty set detaches the host.
   Result<> change_users(const VolumeCatalog::Volume& volume, const std::string& host_nqn, const AttachmentUsers& users);
   // Removes the attachment of one host, if it has one, or without host_nqn all of them.
   void detach_hosts(const VolumeCatalog::Volume& volume, const std::optional<std::string>& host_nqn);
+  // Revokes all credentials and removes all attachments, as one change of the record.
+  void revoke_all_access(const VolumeCatalog::Volume& volume);
 
   wire::CheckCredentialsResponse check_credentials(const wire::CheckCredentialsRequest& request) const;
+  uint64_t generate_id();
 
  private:
-  uint64_t generate_id();
+  // Returns kConflict while an attachment has the present secrets, because only a detach ends the connections of
+  // whoever knows them.
+  Result<> replace_host_secrets(const std::string& tenant, const std::string& host_nqn);
 
   Runtime& runtime_;
   const LeaderStore& store_;

@@ -40,6 +40,14 @@ class TenantTable {
 
   // An empty name has no limits.
   Result<> check_quota(const std::string& name, uint64_t added_volume_count, uint64_t added_bytes) const;
+  // For a change that gives the tenant a further volume record.
+  Result<> check_deleted_volume_count(const std::string& name) const;
+
+  // Returns the secret_tenant of an attachment by a token of that tenant: its name, and then "/ID" unless the ID is 0.
+  Result<std::string> get_secret_scope(const std::string& name, const std::string& host_nqn) const;
+  // Requires that the tenant exists, or that name is empty.
+  Result<> set_host_secret_id(const std::string& name, const std::string& host_nqn, uint64_t id);
+
   // These two bracket each change of a volume's tenant, size or deletion.
   void remove_volume(const stored::Volume& volume);
   void add_volume(const stored::Volume& volume);
@@ -48,6 +56,7 @@ class TenantTable {
  private:
   LeaderStore& store_;
   std::map<std::string, Tenant> tenants_;
+  stored::SecretIds operator_secret_ids_;  // For tokens without a tenant.
 };
 
 }  // namespace strew

@@ -190,6 +190,7 @@ Result<const VolumeCatalog::Volume*> VolumeCatalog::add_volume(stored::Volume du
   RETURN_IF_ERROR(validate_size(size_bytes));
   RETURN_IF_ERROR(check_new_name(name));
   RETURN_IF_ERROR(tenants_.check_quota(durable.tenant(), 1, size_bytes));
+  RETURN_IF_ERROR(tenants_.check_deleted_volume_count(durable.tenant()));
   if (volumes_.size() >= kMaxVolumeCount || counter_.last_volume() == UINT32_MAX) {
     return make_error(ErrorCode::kNoSpace, "the cluster has reached its limit of {} volumes, with those in the trash",
                       kMaxVolumeCount);
@@ -236,6 +237,7 @@ void VolumeCatalog::set_volume_size(const Volume& volume, uint64_t size_bytes) {
 Result<> VolumeCatalog::assign_volume(const Volume& volume, const std::string& tenant) {
   if (tenant == volume.durable.tenant()) return {};
   RETURN_IF_ERROR(tenants_.check_quota(tenant, 1, volume.get_record().size_bytes()));
+  RETURN_IF_ERROR(tenants_.check_deleted_volume_count(tenant));
   tenants_.remove_volume(volume.durable);
   change_volume(volume.get_id(), [&](stored::Volume& durable) { durable.set_tenant(tenant); });
   restart_traffic_counters(volume.get_id());
@@ -258,10 +260,13 @@ void VolumeCatalog::advance_fence(Volume& volume) {
   volume.durable.mutable_record()->clear_host_attachments();  // The owner's copies are void under the new fence_count.
 }
 
-void VolumeCatalog::fence_volume(const Volume& volume) {
+void VolumeCatalog::fence_volume(const Volume& volume, bool ends_snapshot_exports) {
   STREW_CHECK(!volume.is_deleted());
   retire_name_if_in_use(volume);
-  change_record(volume.get_id(), [&](stored::Volume&) { advance_fence(volumes_.at(volume.get_id())); });
+  change_record(volume.get_id(), [&](stored::Volume& durable) {
+    advance_fence(volumes_.at(volume.get_id()));
+    if (ends_snapshot_exports) durable.mutable_record()->set_snapshot_fence_count(durable.record().fence_count());
+  });
   runtime_.count_event("controller.volume_fenced");
   runtime_.get_logger().info("volume_fenced volume={} fence_count={}", volume.get_id(),
                              volume.get_record().fence_count());

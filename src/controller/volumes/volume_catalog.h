@@ -99,7 +99,7 @@ class VolumeCatalog {
   void set_volume_size(const Volume& volume, uint64_t size_bytes);
   Result<> set_limits(const std::string& name, const wire::VolumeLimits& limits);
   // Changes the export name and forgets the clients and the attached hosts.
-  void fence_volume(const Volume& volume);
+  void fence_volume(const Volume& volume, bool ends_snapshot_exports = false);
   // The export name stays, so that clients can reconnect.
   Result<> rename_volume(const Volume& volume, const std::string& new_name);
   // Returns the volume that an owner may still know by this previous name, or 0. The volume may be deleted.

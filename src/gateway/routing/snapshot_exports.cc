@@ -120,7 +120,8 @@ class SnapshotExports::SnapshotSession final : public Session {
       authorized_journal_ = journal;
     }
     if (!ended_.is_set()) co_return {};
-    co_return make_error(ErrorCode::kSessionEnded, "the credentials have been revoked, or the volume was deleted");
+    co_return make_error(ErrorCode::kSessionEnded,
+                         "the credentials have been revoked, or the volume was fenced or deleted");
   }
 
   // The root of an existing snapshot is never empty.
@@ -135,15 +136,23 @@ class SnapshotExports::SnapshotSession final : public Session {
     co_return co_await exports_.load_view(view, listing_.volume(), snapshot.root());
   }
 
-  // Keeps the roots and the owner's address current, for a later outage of the controllers.
+  // Ends the session at a fence or deletion. Keeps the roots and the owner's address current, for a later outage of the
+  // controllers.
   Task<> follow_revision() {
     wire::LocateVolumeRequest request;
     request.set_volume(listing_.volume().id());
     while (!is_deleted(own_index_)) {
       co_await sleep_for(kRevisionCheckInterval);
-      const auto location = co_await exports_.services_.controller.call(kLocateVolume, request);
+      ClusterServices& services = exports_.services_;
+      auto location = co_await services.controller.call(kLocateVolume, request);
+      if (has_error(location, ErrorCode::kUnavailable))
+        location = co_await query_through_node(services.runtime, services.rpc, services.view, kLocateVolume, request);
+      if (has_error(location, ErrorCode::kNotFound)) co_return ended_.set();
       if (!location) continue;
-      if (location->volume().deletion_fence_count() != listing_.volume().deletion_fence_count()) co_return ended_.set();
+      if (location->volume().deletion_fence_count() != listing_.volume().deletion_fence_count() ||
+          location->volume().snapshot_fence_count() != listing_.volume().snapshot_fence_count()) {
+        co_return ended_.set();
+      }
       listing_.set_serving_address(location->serving_address());
       if (location->volume().snapshot_revision() != listing_.volume().snapshot_revision()) co_await refresh_roots();
     }

@@ -48,6 +48,14 @@ class CommandTest : public ControllerTest {
     request.clear_binding_timeout_ms();
   }
 
+  // Creates the tenant too, and returns the token's hash.
+  std::string create_tenant_token(const std::string& name) {
+    STREW_CHECK(run_command("POST", "/v1/tenants", nlohmann::json{{"name", name}}.dump()));
+    const nlohmann::json body = {{"name", name}, {"role", "volumes"}, {"tenant", name}};
+    const nlohmann::json reply = nlohmann::json::parse(run_command("POST", "/v1/tokens", body.dump()).value().json());
+    return hash_token(reply.at("token").get<std::string>()).value_or("");
+  }
+
   bool is_refused_as_stale(const wire::ApiRequest& request) { return call(kApi, request).value().is_binding_stale(); }
   nlohmann::json get_iops_limit(const std::string& name = "db") {
     return get_json("/v1/volumes/" + name)["iops_limit"];
@@ -115,6 +123,46 @@ TEST_F(CommandTest, RequestOfATenantIsRefusedOnceItsVolumeBelongsToAnother) {
   EXPECT_FALSE(is_refused_as_stale(fence));
   EXPECT_FALSE(is_refused_as_stale(request));
   EXPECT_EQ(get_json("/v1/volumes/copy").at("tenant"), "acme");
+}
+
+TEST_F(CommandTest, RequestsOfATenantDelayNoRestorationOfAnother) {
+  const auto run_as_tenant = [&](const std::string& hash, const char* method, const char* path, const char* body) {
+    wire::ApiRequest request = make_request(method, path, body);
+    request.mutable_sender()->set_token_hash(hash);
+    return client_process.run(
+        api::call_leader(client_process, leader_client, request, []() -> Task<bool> { co_return true; }));
+  };
+  const std::string acme_hash = create_tenant_token("acme");
+  const std::string beta_hash = create_tenant_token("beta");
+  ASSERT_TRUE(run_command("POST", "/v1/volumes/db/assign", R"({"tenant":"acme"})"));
+  ASSERT_TRUE(run_as_tenant(beta_hash, "POST", "/v1/volumes", R"({"name":"old","size_bytes":512})"));
+  ASSERT_TRUE(run_command("DELETE", "/v1/volumes/old"));
+  wire::ApiRequest restoration = make_request("POST", "/v1/trash/old/restore", R"({"name":"old"})");
+  restoration.mutable_sender()->set_token_hash(beta_hash);
+
+  renew_binding(restoration);
+  EXPECT_FALSE(run_as_tenant(beta_hash, "DELETE", "/v1/volumes/old", ""));
+  EXPECT_TRUE(is_refused_as_stale(restoration));
+
+  renew_binding(restoration);
+  EXPECT_FALSE(run_as_tenant(acme_hash, "POST", "/v1/trash/old/restore", ""));
+  EXPECT_TRUE(run_as_tenant(acme_hash, "POST", "/v1/snapshots/db", R"({"name":"old"})"));
+  (void)run_as_tenant(acme_hash, "DELETE", "/v1/receives/old", "");
+  EXPECT_FALSE(is_refused_as_stale(restoration));
+  EXPECT_EQ(get_json("/v1/volumes/old").at("tenant"), "beta");
+}
+
+TEST_F(CommandTest, NamedTokenIsRefusedUntilTheHoldersHaveConfirmedTheState) {
+  wire::ApiRequest request = make_request("GET", "/v1/tenants", "");
+  request.mutable_sender()->set_token_hash(create_tenant_token("acme"));
+  simulator.run_for(2s);
+  for (ScriptedNode& node : nodes) node.process->pause();
+  restart_controllers();
+  EXPECT_TRUE(call_api("GET", "/v1/tenants"));
+  EXPECT_THAT(call(kApi, request), has_error_code(ErrorCode::kUnavailable));
+  for (ScriptedNode& node : nodes) node.process->resume();
+  simulator.run_for(10s);
+  EXPECT_TRUE(call(kApi, request));
 }
 
 TEST_F(CommandTest, RequestOfAClientThatHasClosedItsConnectionChangesNothing) {
