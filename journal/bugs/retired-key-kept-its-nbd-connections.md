@@ -6,6 +6,6 @@
 
 **Fix.** A connection remembers the cluster key of its credential, as of the start of its handshake. The poll for revocations closes it once the gateway no longer has that key.
 
-**Limit.** The key follows from the username. Between `activate` and `retire`, a holder of the old key can sign a certificate for a username of the new one, and that connection stays until `volume revoke`.
+The key follows from the username. That alone let a holder of the old key sign a certificate for a username of the new one, since both authorities are trusted in a rotation. Such a certificate is now refused.
 
 **Test.** `test_forced_retirement_closes_the_tls_connections_of_the_old_key_only`, with pre-shared keys and certificates.

@@ -24,8 +24,6 @@ Result<> read_certificate_files(const Config& config, const CertificateFiles& fi
 
 }  // namespace
 
-CertificateAuthority derive_client_authority(const Secret& cluster_key) { return {cluster_key, "Strew CA"}; }
-
 CertificateAuthority derive_etcd_authority(const Secret& cluster_key) { return {cluster_key, "Strew etcd CA"}; }
 
 std::string join_authorities(const Config& config, AuthorityDerivation derive_authority) {

@@ -5,12 +5,11 @@
 #pragma once
 
 #include "cli/config.h"
+#include "protocol/volume_credential.h"
 #include "runtime/tls/certificate_authority.h"
 
 namespace strew {
 
-// For gateways, the HTTP API and the clients of volumes.
-CertificateAuthority derive_client_authority(const Secret& cluster_key);
 // For etcd's members and for the controllers as its clients.
 CertificateAuthority derive_etcd_authority(const Secret& cluster_key);
 using AuthorityDerivation = CertificateAuthority (*)(const Secret& cluster_key);

@@ -10,6 +10,8 @@ constexpr std::string_view kUsernamePrefix = "volume";
 
 }  // namespace
 
+CertificateAuthority derive_client_authority(const Secret& cluster_key) { return {cluster_key, "Strew CA"}; }
+
 std::optional<VolumeCredential> VolumeCredential::parse_username(std::string_view username) {
   const size_t separator_index = username.find('-');
   if (!username.starts_with(kUsernamePrefix) || separator_index == std::string_view::npos) return std::nullopt;

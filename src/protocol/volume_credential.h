@@ -10,11 +10,15 @@
 
 #include "protocol/records.pb.h"
 #include "rpc/message.h"
+#include "runtime/tls/certificate_authority.h"
 
 namespace strew {
 
 // Precedes the NBD address of a gateway that requires TLS.
 inline constexpr std::string_view kTlsAddressPrefix = "tls:";
+
+// For gateways, the HTTP API and the clients of volumes.
+CertificateAuthority derive_client_authority(const Secret& cluster_key);
 
 struct VolumeCredential {
   // Accepts only what get_username returns.

@@ -142,9 +142,14 @@ def test_forced_retirement_closes_the_tls_connections_of_the_old_key_only(start_
         return [connect_nbd(uri), connect_nbd(uri.split("?")[0] + f"?tls-certificates={data_directory / name}")]
 
     old_handles = connect_with_new_credentials("old")
+    stolen_machine = make_machine(cluster, "stolen")
     for step in ("add", "activate"):
         wait_for_keys(cluster, cluster.query_object("key", step))
     new_handles = connect_with_new_credentials("new")
+    forged_directory = data_directory / "forged"  # It has the new username, and the signature of the old key.
+    stolen_machine.run_command("volume", "credentials", "vm1", forged_directory)
+    with pytest.raises(nbd.Error):
+        connect_nbd(cluster.get_uri("vm1").split("?")[0] + f"?tls-certificates={forged_directory}")
     renew_etcd_certificates(cluster)
     assert all(map(is_readable, old_handles))
     wait_for_keys(cluster, cluster.query_object("key", "retire", "--force"))

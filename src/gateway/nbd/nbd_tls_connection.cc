@@ -24,7 +24,6 @@ TlsConnection::TlsConnection(Runtime& runtime, SessionProvider& sessions, Volume
 
 Task<> TlsConnection::run(std::unique_ptr<Socket> transport, std::optional<NbdNegotiation> negotiation,
                           Event& is_stopping) {
-  const KeySet keys = access_.get_keys();  // A client may delay its handshake until its key is retired.
   if (negotiation) {
     socket_.emplace(std::move(transport), negotiation->tls_session.value());
     negotiation->tls_session.reset();
@@ -32,7 +31,7 @@ Task<> TlsConnection::run(std::unique_ptr<Socket> transport, std::optional<NbdNe
     negotiation = co_await authenticate_client(std::move(transport), is_stopping);
   }
   if (!negotiation) co_return;
-  co_await serve_client(std::move(*negotiation), keys, is_stopping);
+  co_await serve_client(std::move(*negotiation), is_stopping);
   if (!has_moved_) (void)co_await await_with_deadline(socket_->shut_down(), runtime_.now() + kShutdownTimeout);
 }
 
@@ -61,14 +60,22 @@ Task<Result<NbdNegotiation>> TlsConnection::start_tls(std::unique_ptr<Socket> tr
   CO_ASSIGN_OR_RETURN(NbdNegotiation negotiation, co_await negotiate_tls(*transport, sessions_, settings_));
   socket_.emplace(std::move(transport), *settings_.tls_context);
   CO_RETURN_IF_ERROR(co_await socket_->handshake_as_server(std::bind_front(&VolumeAccess::find_key, &access_)));
+  // In a rotation both authorities are trusted. A holder of the old key must not pose as a credential of the new one.
+  const std::shared_ptr<X509> certificate = socket_->take_peer_certificate();
+  const std::optional<VolumeCredential> credential = VolumeCredential::parse_username(socket_->get_peer_name());
+  if (certificate && credential && keys_.other &&
+      !derive_client_authority(credential->choose_cluster_key(keys_)).has_signed(*certificate)) {
+    co_return make_error(ErrorCode::kUnauthenticated, "the certificate of {:?} is from another cluster key",
+                         socket_->get_peer_name());
+  }
   co_return negotiation;
 }
 
 // A revocation destroys the Connection, which drops its requests.
-Task<> TlsConnection::serve_client(NbdNegotiation negotiation, KeySet keys, Event& is_stopping) {
+Task<> TlsConnection::serve_client(NbdNegotiation negotiation, Event& is_stopping) {
   Event ended;
   VolumeAccess::Client client(access_, sessions_, socket_->get_peer_name(), ended);
-  client.bind_to_cluster_key(keys);
+  client.bind_to_cluster_key(keys_);
   Connection connection(runtime_, *socket_, client, admission_, settings_, std::move(negotiation),
                         &socket_->get_transport());
   TaskScope scope(runtime_);

@@ -20,11 +20,12 @@ class TlsConnection {
  private:
   Task<std::optional<NbdNegotiation>> authenticate_client(std::unique_ptr<Socket> transport, Event& is_stopping);
   Task<Result<NbdNegotiation>> start_tls(std::unique_ptr<Socket> transport);
-  Task<> serve_client(NbdNegotiation negotiation, KeySet keys, Event& is_stopping);
+  Task<> serve_client(NbdNegotiation negotiation, Event& is_stopping);
 
   Runtime& runtime_;
   SessionProvider& sessions_;
   VolumeAccess& access_;
+  const KeySet keys_ = access_.get_keys();  // From before the handshake, which a client may delay past a retirement.
   frontend::RequestAdmission& admission_;
   NbdSettings settings_;
   std::optional<TlsSocket> socket_;

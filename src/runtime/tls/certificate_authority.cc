@@ -121,6 +121,8 @@ CertificateAuthority::CertificateAuthority(const Secret& secret, const std::stri
 
 std::string CertificateAuthority::get_certificate_pem() const { return encode_certificate(certificate_.get()); }
 
+bool CertificateAuthority::has_signed(X509& certificate) const { return X509_verify(&certificate, key_.get()) == 1; }
+
 Result<TlsCredentials> CertificateAuthority::issue_credentials(const CertificateRequest& request) const {
   STREW_CHECK(request.is_client || !request.hosts.empty());
   const auto key = take_ownership(EVP_EC_gen(kCurveName), EVP_PKEY_free);

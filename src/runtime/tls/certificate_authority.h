@@ -25,6 +25,7 @@ class CertificateAuthority {
   CertificateAuthority(const Secret& secret, const std::string& name);
 
   std::string get_certificate_pem() const;
+  bool has_signed(X509& certificate) const;
   // Generates a key and certifies it.
   Result<TlsCredentials> issue_credentials(const CertificateRequest& request) const;
 

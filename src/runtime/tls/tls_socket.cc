@@ -151,7 +151,10 @@ Task<Result<>> TlsSocket::run_handshake() {
     input_.append(std::move(received));
   }
   // A client may offer any identity, and then authenticate with a certificate instead.
-  if (const X509* certificate = SSL_get0_peer_certificate(ssl_.get())) peer_name_ = get_common_name(certificate);
+  if (X509* certificate = SSL_get1_peer_certificate(ssl_.get())) {
+    peer_certificate_.reset(certificate, X509_free);
+    peer_name_ = get_common_name(certificate);
+  }
   start_record_layer(secrets);
   co_return {};
 }

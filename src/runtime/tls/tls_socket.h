@@ -56,6 +56,8 @@ class TlsSocket final : public Socket {
 
   // The identity of the pre-shared key, or the common name of the client's certificate.
   const std::string& get_peer_name() const { return peer_name_; }
+  // Null after a pre-shared key. It is returned once, and is not part of a detached session.
+  std::shared_ptr<X509> take_peer_certificate() { return std::move(peer_certificate_); }
   Socket& get_transport() const { return *transport_; }
   // Requires that no operation is in progress. Once another socket has the result, only destruction is valid.
   DetachedTlsSession detach_session() const;
@@ -84,6 +86,7 @@ class TlsSocket final : public Socket {
   std::shared_ptr<RecordLayer> record_layer_;
   KeyLookup find_key_;
   std::string peer_name_;
+  std::shared_ptr<X509> peer_certificate_;
   std::optional<Error> failure_;
   uint64_t records_per_key_ = kRecordsPerKey;
   uint64_t record_count_ = 0;  // Sent by OpenSSL under the current key.
