@@ -17,6 +17,9 @@
 **A wrong guess.** The first version failed `WritesGetTheSpaceOfOneEntryAtATimeOldestFirst`: the simulated gateways time out after 8 s, and the controller assumed 20. A hypervisor can have its own
 `strew.toml` too, so a write that has failed on a full cluster counts as well.
 
+The first test of the pause also lasted 20 s, which is beyond the simulator's grace period of 12 s, so the disk failed and the purge was right. It passed only until another change moved the trace.
+Reading that log showed that a fragment which repair had begun to replace counted as lost although its disk was only silent.
+
 **Two checks of the same kind,** found with these: a drain that itself ended the rack limit skipped the check of that limit, and `machine maintain` and `rack maintain` skipped the stop check
 when they were repeated. A repetition is now exempt only once the machines have stopped.
 

@@ -32,7 +32,10 @@ RangeAssessment assess_range(const Range& range, const DiskIndex& disks) {
   for (const FormerHome& home : range.former_homes) {
     const DiskEntry& disk = disks.get_disk(home.disk);
     // The later homes of an index are targets that were replaced before they had all fragments.
-    if (!result.moving[home.fragment_index] && !is_reachable(disk)) result.rebuilding.set(home.fragment_index);
+    if (!result.moving[home.fragment_index] && !is_reachable(disk)) {
+      result.rebuilding.set(home.fragment_index);
+      result.rebuilding_silent[home.fragment_index] = disk.state != wire::DISK_FAILED;
+    }
     if (!result.moving[home.fragment_index] && is_reachable(disk)) machines[home.fragment_index] = disk.machine;
     result.moving.set(home.fragment_index);
     if (is_reachable(disk)) reachable_homes.set(home.fragment_index);

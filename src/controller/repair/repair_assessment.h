@@ -54,6 +54,7 @@ struct RangeAssessment {
   FragmentSet moving;      // A move is recorded and not committed.
   FragmentSet copying;     // It is moving, and every former home is draining or a reachable copy source.
   FragmentSet rebuilding;  // It is moving, and the former home that held all of its fragments is unreachable.
+  FragmentSet rebuilding_silent;  // It is rebuilding, and that former home has not failed.
   FragmentSet sources;     // The disk in the layout or a former home is reachable.
 };
 

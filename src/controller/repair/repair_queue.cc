@@ -173,7 +173,7 @@ bool RepairQueue::derive_state(RepairItem& item) {
 
   item.to_move = assessment.get_required_moves() | item.full | find_replaced_targets(item, assessment);
   item.may_take_headroom = (item.lost & ~assessment.briefly_silent).count() >= kUrgentLostCount;
-  item.may_purge_trash = (item.lost & ~assessment.silent).count() >= kUrgentLostCount;
+  item.may_purge_trash = (item.lost & ~assessment.silent & ~assessment.rebuilding_silent).count() >= kUrgentLostCount;
   if (item.may_take_headroom && !item.is_known_empty && context_.disk_table.is_silence_trusted()) {
     item.to_move |= assessment.silent & ~assessment.briefly_silent;
   }
