@@ -51,11 +51,11 @@ struct RangeAssessment {
   // The same, but by the disks that have the older chunks: until its commit, that is the source of a copy.
   FragmentSet colocated_sources;
 
-  FragmentSet moving;      // A move is recorded and not committed.
-  FragmentSet copying;     // It is moving, and every former home is draining or a reachable copy source.
-  FragmentSet rebuilding;  // It is moving, and the former home that held all of its fragments is unreachable.
+  FragmentSet moving;             // A move is recorded and not committed.
+  FragmentSet copying;            // It is moving, and every former home is draining or a reachable copy source.
+  FragmentSet rebuilding;         // It is moving, and the former home that held all of its fragments is unreachable.
   FragmentSet rebuilding_silent;  // It is rebuilding, and that former home has not failed.
-  FragmentSet sources;     // The disk in the layout or a former home is reachable.
+  FragmentSet sources;            // The disk in the layout or a former home is reachable.
 };
 
 RangeAssessment assess_range(const Range& range, const DiskIndex& disks);
