@@ -22,6 +22,9 @@ beyond it, every unknown format is raw, and a reader of a raw file shares the wr
 lock against writers, and compares the size and modification time after the copy, for writers that take no lock. Without `--format`, a signature of an archive,
 a name that contradicts the content, and a raw file that ends within a sector are refused. The last rule also catches most cut raw downloads and unknown compressors.
 
-**What remains.** A raw file has no length field, so one that is cut exactly at a sector cannot be recognized.
+**A regression** that a review found: the first version required the whole last sector of a compressed cluster, which only `qemu-img convert` writes, so it refused the images of backup jobs.
+Accepting any byte of that sector would trust the decoder to fail on QEMU's padding of zeros. So that one cluster is inflated from the bytes that exist.
 
-**Tests.** `tests/system/test_image_files.py`, which cuts seven qcow2 layouts by one byte.
+**What remains.** An unpadded file that is compressed with zstd is refused, and needs `qemu-img convert` first. A raw file has no length field, so one that is cut exactly at a sector cannot be recognized.
+
+**Tests.** `tests/system/test_image_files.py`, which cuts eight qcow2 layouts by one byte.

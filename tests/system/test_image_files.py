@@ -50,11 +50,15 @@ def test_each_qcow2_layout_is_imported_only_when_whole(cluster, tmp_path):
     raw_path.write_bytes(content)
     layouts = {"compressed": ["-c"], "version-2": ["-o", "compat=0.10"], "subclusters": ["-o", "extended_l2=on"],
                "small-clusters": ["-o", "cluster_size=512"], "external": ["-o", f"data_file={data_path}"],
-               "preallocated": ["-o", "preallocation=metadata"], "grown": []}
+               "preallocated": ["-o", "preallocation=metadata"], "unpadded": [], "grown": []}
     for name, options in layouts.items():
         run_tool("qemu-img", "convert", "-f", "raw", "-O", "qcow2", *options, raw_path, image_path)
         if name == "grown":  # That moves the L1 table to the end.
             run_tool("qemu-img", "resize", image_path, "+40G")
+        if name == "unpadded":  # Only `qemu-img convert` pads the last compressed cluster to a sector.
+            run_tool("qemu-img", "create", "-f", "qcow2", image_path, len(content))
+            run_tool("qemu-io", "-c", f"write -c -s {raw_path} 0 {len(content)}", image_path)
+            assert image_path.stat().st_size % 512 != 0
         cluster.run_command("volume", "import", name, image_path, "--format", "qcow2")
         with open_volume(cluster, name) as handle:
             assert handle.pread(len(content), 0) == content

@@ -2,11 +2,13 @@
 
 #include <absl/strings/match.h>
 #include <fcntl.h>
+#include <isa-l/igzip_lib.h>
 
 #include <array>
 #include <bit>
 #include <boost/endian/arithmetic.hpp>
 #include <fstream>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -46,6 +48,7 @@ struct Qcow2Header {
 };
 using Qcow2Table = std::vector<boost::endian::big_uint64_t>;
 
+constexpr uint64_t kCompressionTypeFeature = 1 << 3;  // Without it, the type is deflate.
 constexpr uint64_t kExtendedEntriesFeature = 1 << 4;
 constexpr uint64_t kClusterOffsetMask = 0x00ff'ffff'ffff'fe00;
 constexpr uint64_t kZeroClusterFlag = 1;
@@ -63,11 +66,31 @@ bool read_file_bytes(std::ifstream& file, uint64_t offset, std::span<std::byte> 
   return file.read(reinterpret_cast<char*>(destination.data()), std::ssize(destination)).good();
 }
 
+bool is_compressed_entry(uint64_t entry) { return (entry >> kCompressedFlagBit & 1) != 0; }
+unsigned get_compressed_offset_bits(unsigned cluster_bits) { return kCompressedFlagBit - (cluster_bits - 8); }
+
+// An entry gives a compressed cluster's length in sectors, and a file may end within the last one. QEMU would pad it
+// with zeros, which may also decode.
+bool can_inflate_last_cluster(std::ifstream& file, uint64_t file_bytes, uint64_t entry, unsigned cluster_bits) {
+  const uint64_t offset = entry % (uint64_t{1} << get_compressed_offset_bits(cluster_bits));
+  std::vector<uint8_t> input(file_bytes - std::min(file_bytes, offset));
+  std::vector<uint8_t> output(uint64_t{1} << cluster_bits);
+  if (!read_file_bytes(file, offset, std::as_writable_bytes(std::span(input)))) return false;
+  const auto state = std::make_unique<inflate_state>();
+  isal_inflate_init(state.get());
+  state->next_in = input.data();
+  state->avail_in = input.size();
+  state->next_out = output.data();
+  state->avail_out = output.size();
+  return isal_inflate(state.get()) == ISAL_DECOMP_OK && state->block_state == ISAL_BLOCK_FINISH &&
+         state->avail_out == 0;
+}
+
 // Returns the size that the data file needs for one L2 entry. guest_bytes is the cluster's part of the virtual disk.
 uint64_t get_cluster_end(uint64_t entry, std::optional<uint32_t> subcluster_bitmap, unsigned cluster_bits,
                          uint64_t guest_bytes) {
-  if ((entry >> kCompressedFlagBit & 1) != 0) {
-    const unsigned offset_bits = kCompressedFlagBit - (cluster_bits - 8);
+  if (is_compressed_entry(entry)) {
+    const unsigned offset_bits = get_compressed_offset_bits(cluster_bits);
     const uint64_t first_sector = entry % (uint64_t{1} << offset_bits) / kImageSectorBytes;
     const uint64_t further_sector_count = entry % (uint64_t{1} << kCompressedFlagBit) >> offset_bits;
     return (first_sector + 1 + further_sector_count) * kImageSectorBytes;
@@ -124,13 +147,14 @@ Result<> check_qcow2_is_complete(const std::string& path, const std::string& dat
   Qcow2Header header{};
   if (!read_file_bytes(file, 0, std::as_writable_bytes(std::span(&header, 1))))
     return report_truncation(path, sizeof(header));
-  const bool has_subclusters = header.version >= 3 && (header.incompatible_features & kExtendedEntriesFeature) != 0;
+  const uint64_t features = header.version >= 3 ? header.incompatible_features.value() : 0;
+  const bool has_subclusters = (features & kExtendedEntriesFeature) != 0;
   const size_t word_count = has_subclusters ? 2 : 1;  // Of an L2 entry.
   const uint64_t cluster_bytes = uint64_t{1} << header.cluster_bits;
   const size_t table_word_count = cluster_bytes / sizeof(uint64_t);
 
   ASSIGN_OR_RETURN(const Qcow2Table l1_table, read_table(header.l1_offset, header.l1_entry_count));
-  uint64_t data_end = 0;
+  const uint64_t data_bytes = measure_file_bytes(data_path);
   for (size_t l1_index = 0; l1_index < l1_table.size(); ++l1_index) {
     const uint64_t l2_offset = l1_table[l1_index] & kClusterOffsetMask;
     if (l2_offset == 0) continue;
@@ -139,11 +163,14 @@ Result<> check_qcow2_is_complete(const std::string& path, const std::string& dat
       const uint64_t guest_offset = (l1_index * table_word_count + index) / word_count * cluster_bytes;
       if (guest_offset >= header.size_bytes) break;
       const auto bitmap = has_subclusters ? std::optional(static_cast<uint32_t>(l2_table[index + 1])) : std::nullopt;
-      data_end = std::max(
-          data_end, get_cluster_end(l2_table[index], bitmap, header.cluster_bits, header.size_bytes - guest_offset));
+      const uint64_t entry = l2_table[index];
+      const uint64_t end = get_cluster_end(entry, bitmap, header.cluster_bits, header.size_bytes - guest_offset);
+      if (end <= data_bytes) continue;
+      const bool is_deflated = is_compressed_entry(entry) && (features & kCompressionTypeFeature) == 0;
+      if (!is_deflated || !can_inflate_last_cluster(file, data_bytes, entry, header.cluster_bits))
+        return report_truncation(data_path, end);
     }
   }
-  if (data_end > measure_file_bytes(data_path)) return report_truncation(data_path, data_end);
   return {};
 }
 

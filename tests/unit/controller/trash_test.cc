@@ -193,6 +193,7 @@ TEST_F(TrashApiTest, ShortageFirstTakesTheEntriesOfTheTenantThatGrows) {
     ASSERT_TRUE(call_api("POST", "/v1/tenants", {{"name", tenant}}));
     report_stored_bytes(gateway, create_attached_volume(gateway, tenant, tenant), 1024 * kGiB);
     delete_attached_volume(tenant);
+    simulator.run_for(1s);  // The first sample of the tenants' sizes follows the first deletion.
   }
   report_waiting_write(gateway, 10s, 3s);
   EXPECT_THAT(list_entries(), ElementsAre("idle~1"));

@@ -82,7 +82,8 @@ class MemorySession : public Session {
 };
 
 inline Task<Result<std::unique_ptr<Session>>> MemoryVolume::open_session(std::string export_name) {
-  if (export_name != "disk") co_return make_error(ErrorCode::kNotFound, "no volume is named {}", export_name);
+  if (export_name != "disk" && !export_name.starts_with("disk-"))
+    co_return make_error(ErrorCode::kNotFound, "no volume is named {}", export_name);
   co_return std::make_unique<MemorySession>(*this);
 }
 

@@ -396,6 +396,20 @@ TEST_F(NbdOverloadTest, SimultaneousRequestsOfManyConnectionsWaitAndAllRun) {
   EXPECT_EQ(volume.started_count, 40);
 }
 
+TEST_F(NbdOverloadTest, SimultaneousLargeWritesOfManyVolumesShareOneBudget) {
+  for (int index = 0; index < 20; ++index) {
+    connect();
+    ASSERT_EQ(negotiate(7, encode_export(fmt::format("disk-{}", index))), kAck);
+    send(encode_write(0, std::string(2 * kChargedBytes, 'a')));
+    sockets.push_back(std::move(socket));
+  }
+  simulator.run_for(10ms);
+  EXPECT_EQ(volume.started_count, kBudgetRequestCount / 2);
+  volume.is_running.set();
+  simulator.run_for(100ms);
+  EXPECT_EQ(volume.started_count, 20);
+}
+
 TEST_F(NbdOverloadTest, BlockedWritesAndTrimsDelayNoReadOfAnotherConnection) {
   EXPECT_EQ(offer_requests(encode_write(0, "a"), 8, 8), 2 * kBudgetRequestCount);
   EXPECT_EQ(offer_requests(encode_request(kTrim, 0, 4096), 8, 8), 0);
