@@ -7,4 +7,6 @@ A handoff under a local write did the same. An NVMe write also waited for its ad
 
 **Fix.** [A lease that progress renews](../design/write-order.md). A local write defers a handoff. An NVMe write takes its permit first, and gives it up if its data takes 50 ms, so that a slow host holds none.
 
+**What remains.** A write that loses its position three times still uses up the probe's bytes. An independent test saw that ENOSPC once with mixed releases and paused gateways, and 4 times in a run that filled the cluster. It was not isolated.
+
 **Test.** `JitterTest.ForwardedWriteWhoseTransferOutlastsItsLeaseIsSentOnce`, which used to expect the repeat, and `LocalWriteTest`.

@@ -39,7 +39,8 @@ after 2 s out of its turn. So until that gateway is upgraded, its contended writ
 
 ## Cost
 
-A forwarded write that overlaps one which has not started needs a further round trip. One that takes over 125 ms to arrive sends 8 small calls a second. Every local write now has a map entry and a cancellable task.
+A forwarded write that overlaps one which has not started needs a further round trip. One that takes over 125 ms to arrive sends 8 small calls a second. A small write now waits for all older overlapping writes that advance, instead of revoking them: on throttled disks behind a queue of 4 MiB writes, an independent test completed 9 in 35 s, against 362 with 0.3.0.
+Every local write now has a map entry and a cancellable task.
 
 4 KiB writes at depth 32, alternately with 0.3.0, three times for 4 s on 4 cores of a host with a load average over 100. The ranges overlap, and the new build had other changes too, so a cost of about 10% is neither shown nor excluded.
 

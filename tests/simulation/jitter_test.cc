@@ -106,7 +106,9 @@ TEST(JitterTest, ForwardedWriteIsSentOnce) {
 TEST(JitterTest, ForwardedWriteWhoseTransferOutlastsItsLeaseIsSentOnce) {
   JitterCluster test(get_test_seed());
   test.set_conditions(3'000'000, kJitter);
+  const Duration start_time = test.simulator.get_time();
   test.expect_contended_forwarded_write(10s);
+  EXPECT_GT(test.simulator.get_time() - start_time, 1s);  // Twice the lease.
   EXPECT_EQ(test.simulator.get_event_count("forward.stale_token_refused"), 0);
 }
 

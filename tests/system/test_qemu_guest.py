@@ -45,7 +45,7 @@ def test_guest_sees_no_error_when_its_gateway_restarts_or_holds_old_writes(start
     cluster = start_cluster(gateway_count=2)
     uris = [cluster.create_volume("guest", 128 * MIB, "gateway0"), cluster.get_uri("guest", "gateway1")]
     with contextlib.closing(TcpProxy(uris[0])) as proxy:
-        guest = start_guest(make_exclusive_uri(proxy.uri))
+        guest = start_guest(proxy.uri)
         guest.read_console_until("filling")
         cluster.restart_processes(["gateway0"])
         guest.wait_for_writes()
@@ -92,16 +92,18 @@ def test_rolling_restart_of_all_processes_causes_no_guest_error_and_no_rebuild(s
 
 
 @pytest.mark.slow
+@pytest.mark.parametrize("make_uri", [make_exclusive_uri, pytest.param(str, marks=pytest.mark.long)],
+                         ids=["exclusive", "shared"])
 def test_guest_survives_a_cancelled_live_migration_and_then_migrates_to_another_gateway(start_cluster, start_guest,
-                                                                                        data_directory):
+                                                                                        data_directory, make_uri):
     cluster = start_cluster(gateway_count=2)
     uris = [cluster.create_volume("guest", 128 * MIB, "gateway0"), cluster.get_uri("guest", "gateway1")]
-    source = start_guest(make_exclusive_uri(uris[0]))
+    source = start_guest(make_uri(uris[0]))
     source.read_console_until("filling")
 
     def start_migration(name, parameters):
         channel = f"unix:{data_directory / name}"
-        destination = start_guest(make_exclusive_uri(uris[1]), "-incoming", channel)
+        destination = start_guest(make_uri(uris[1]), "-incoming", channel)
         source.run_command("migrate-set-parameters", parameters)
         source.run_command("migrate", {"uri": channel})
         return destination
