@@ -13,6 +13,7 @@ Merging the logs of holders that return was rejected: they may never return, and
 **Cost.** After a forced recovery, Cinder and monitoring need new tokens. Named tokens get no status while a new leader lacks its holders.
 
 **Not fixed.** A forced recovery can still bring back revoked credentials and attachments of volumes, and replaced NVMe secrets. Revoking all of them would disconnect every guest with TLS or NVMe until it is restarted.
+`test_forced_recovery_revives_no_attachment` is expected to fail.
 A gateway key stays valid if no node that stored its revocation returns.
 
 **Tests.** `CommandTest.NamedTokenIsRefusedUntilTheHoldersHaveConfirmedTheState`, `DataKeyTest.LostRevocationIsRestoredOnlyByAHolderOfTheClusterKey`, `test_forced_recovery_revives_no_token_and_no_gateway_key`.

@@ -8,6 +8,7 @@ import pytest
 
 from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
 from cluster_control import CONTROLLERS, ETCD_MEMBERS, call_api, list_nodes, run_local_command
+from known_defect import assert_promise, mark_known_defect
 from raw_nvme import HOST_NQN, AuthenticationFailure, Path, attach_host
 from support import assert_refused, connect_nbd
 from volume_content import is_readable
@@ -93,6 +94,18 @@ def test_snapshot_export_ends_at_a_fence_and_at_a_permanent_deletion_but_not_at_
     assert is_readable(connect_nbd(cluster.run_command("snapshot", "uri", "fenced", "daily").strip()))
 
 
+def recover_from_first_nodes(cluster):
+    """Erases etcd, and forces a recovery from the 7 nodes that are down. Then starts the others."""
+    cluster.kill_processes([*CONTROLLERS, *ETCD_MEMBERS, *list_nodes(7, 12), "gateway0"])
+    for member in ETCD_MEMBERS:
+        shutil.rmtree(cluster.directory / member)
+    run_local_command(cluster, "start", *ETCD_MEMBERS, *CONTROLLERS, *list_nodes(7))
+    wait_until(lambda: json.loads(call_api(cluster, "POST", "/v1/recovery", {"force": True})[1]).get("is_complete"),
+               "the recovery is complete", 60)
+    run_local_command(cluster, "start", *list_nodes(7, 12), "gateway0")
+    cluster.wait_for_health("ok")
+
+
 @pytest.mark.slow
 def test_forced_recovery_revives_no_token_and_no_gateway_key(start_cluster, data_directory):
     cluster = start_cluster(gateway_count=1)
@@ -104,17 +117,23 @@ def test_forced_recovery_revives_no_token_and_no_gateway_key(start_cluster, data
     cluster.run_command("gateway", "revoke", "stolen")
     wait_until(lambda: "revoked-gateway-key" in (cluster.directory / "node11/data-keys").read_text(),
                "a node has stored the revocation")
-    cluster.kill_processes([*CONTROLLERS, *ETCD_MEMBERS, *list_nodes(7, 12), "gateway0"])
-    for member in ETCD_MEMBERS:
-        shutil.rmtree(cluster.directory / member)
-    run_local_command(cluster, "start", *ETCD_MEMBERS, *CONTROLLERS, *list_nodes(7))
-    wait_until(lambda: json.loads(call_api(cluster, "POST", "/v1/recovery", {"force": True})[1]).get("is_complete"),
-               "the recovery is complete", 60)
-    run_local_command(cluster, "start", *list_nodes(7, 12), "gateway0")
-    cluster.wait_for_health("ok")
+    recover_from_first_nodes(cluster)
     assert call_api(cluster, "GET", "/v1/volumes", headers={"Authorization": f"Bearer {token}"})[0] == 401
     wait_until(lambda: all(key["is_revoked"] for key in cluster.api.get("/v1/keys")["gateway_keys"]),
                "the leader has learned the revocation from a node")
     cluster.run_command("token", "create", "leaked", "--role", "admin")
     cluster.restart_processes(CONTROLLERS)
     assert [row["name"] for row in cluster.query_list("token", "list")] == ["leaked"]
+
+
+@pytest.mark.long
+@mark_known_defect("a forced recovery keeps the attachments and credentials of the state that it finds")
+def test_forced_recovery_revives_no_attachment(start_cluster):
+    cluster = start_cluster(gateway_count=1)
+    cluster.run_command("volume", "create", "vm", "--size", "1M")
+    attach_host(cluster, "vm")
+    cluster.wait_for_health("ok")
+    cluster.kill_processes(list_nodes(7))
+    cluster.run_command("volume", "detach", "vm", "--all")
+    recover_from_first_nodes(cluster)
+    assert_promise(cluster.query_list("volume", "attachments", "vm") == [], "the host is attached again")
