@@ -32,6 +32,8 @@ class ClusterCopyTest : public SessionFixture {
 
   void start_copy(size_t index, const std::vector<std::string>& controller_addresses) {
     NodeSettings settings = make_small_node_settings();
+    // A clone then reports to a new leader before its original does.
+    if (controller_addresses.front() != kStagingController) settings.heartbeat_interval = 20ms;
     settings.name = copies[index]->name;
     settings.listen_address = settings.name + ":1";
     settings.cluster_key = kSimulatedClusterKey;
