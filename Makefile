@@ -50,6 +50,7 @@ endif
 .PHONY: help build package demo check lint lint-quick format clean bench bench-catalog bench-index bench-node $(BENCHMARK_TARGETS)
 .PHONY: test test-dependencies test-unit test-seeds test-sanitize test-threads test-cluster test-long test-model model fuzz
 .PHONY: test-faults test-soak test-reed-solomon test-vhost test-independent test-acceptance planted-bugs control-driver
+.PHONY: guest-dependencies
 .PHONY: bench-repair-loop test-concurrently test-groups test-low-priority test-idle-priority test-real-time threads-build
 
 build: ## Build the optimized build/bin/strew
@@ -147,14 +148,18 @@ test-threads: threads-build ## Run the thread tests, and a cluster through fault
 	build-threads/bin/lane_thread_test
 	STREW_BINARY=$(CURDIR)/build-threads/bin/strew $(PYTHON) -m pytest tests/system/test_threads.py
 
-test-cluster: test-dependencies ## Run the tests on clusters of real processes
+guest-dependencies: test-dependencies
 	scripts/fetch_guest_kernel.sh build/guest-kernel
 	scripts/fetch_guest_kernel.sh build/nvme-guest linux-image-6.12-cloud-amd64 nvme-cli libnvme1 libjson-c5
 	scripts/build_os_brick_image.sh build/os-brick.img
 	scripts/fetch_cinder.sh build/cinder
+
+test-cluster: guest-dependencies ## Run the tests on clusters of real processes
 	$(PYTEST) --ignore tests/model -m '$(CLUSTER_TEST_MARKS)' $(PYTEST_OPTIONS)
 
-test-long: test-dependencies ## Run the cluster tests that take too long for CI
+test-long: guest-dependencies ## Run the cluster tests that take too long for CI
+	scripts/install_dependencies.sh long
+	scripts/build_release.sh f58c9f2 build/f58c9f2
 	$(PYTEST) --ignore tests/model -m long $(PYTEST_OPTIONS)
 
 test-model: ## Check the spin models in their small configurations

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Installs the Debian 12 packages that are missing. Usage: install_dependencies.sh build|test
+# Installs the Debian 12 packages that are missing. Usage: install_dependencies.sh build|test|long
 set -euo pipefail
 
 build_packages=(
@@ -19,7 +19,8 @@ test_packages=(
 case "${1:-}" in
   build) packages=("${build_packages[@]}") ;;
   test) packages=("${build_packages[@]}" "${test_packages[@]}") ;;
-  *) echo "usage: $0 build|test" >&2; exit 2 ;;
+  long) packages=("${build_packages[@]}" "${test_packages[@]}" debootstrap) ;;
+  *) echo "usage: $0 build|test|long" >&2; exit 2 ;;
 esac
 
 missing_packages=()
