@@ -21,6 +21,8 @@ A review showed that an ordinary template has that shape: an old snapshot with 8
 The first test of the pause also lasted 20 s, which is beyond the simulator's grace period of 12 s, so the disk failed and the purge was right. It passed only until another change moved the trace.
 Reading that log showed that a fragment which repair had begun to replace counted as lost although its disk was only silent.
 
+**A regression** that a review found: with the first purge 3 s later, three doublings from 1% no longer fitted into the timeout, and 24 queued writes of 1 MiB failed on a cluster of 448 MiB. Gateways now report the bytes that wait, and the first step covers them.
+
 **Two checks of the same kind,** found with these: a drain that itself ended the rack limit skipped the check of that limit, and `machine maintain` and `rack maintain` skipped the stop check
 when they were repeated. A repetition is now exempt only once the machines have stopped.
 

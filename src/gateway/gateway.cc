@@ -119,13 +119,14 @@ Gateway::~Gateway() = default;
 
 Task<Result<>> Gateway::run() {
   Components& components = *components_;
-  CO_RETURN_IF_ERROR(components.server.listen(components.settings.listen_address));
   if (!components.settings.nbd_listen_address.empty()) {
     CO_RETURN_IF_ERROR(components.nbd.listen(components.settings.nbd_listen_address));
   }
   if (!components.settings.nvme.listen_address.empty()) {
     CO_RETURN_IF_ERROR(components.nvme.listen(components.settings.nvme.listen_address));
   }
+  // Last, because `strew local start` takes this port as the sign that clients can connect.
+  CO_RETURN_IF_ERROR(components.server.listen(components.settings.listen_address));
   components.tasks.spawn(components.view.run());
   components.tasks.spawn(components.own_journals());
   co_await sleep_until(kNoDeadline);

@@ -96,6 +96,7 @@ class IoMeter::MeteredSession final : public Session {
   Task<Result<T>> measure(Task<Result<T>> request, uint64_t size_bytes, wire::IoTotals& totals, Requests& requests) {
     PendingRequest pending;
     pending.start_time = meter_.runtime_.now();
+    pending.size_bytes = size_bytes;
     requests.pending.push_back(pending);
     if (!std::exchange(clients_.is_active, true)) meter_.active_volumes_.insert(volume_);
     Result<T> result = co_await request;
@@ -177,6 +178,9 @@ void IoMeter::close_window() {
     rates.set_mean_latency_seconds(to_seconds(counts.latency) / std::max(1.0, request_count));
     rates.set_longest_wait_seconds(requests.pending.empty() ? 0
                                                             : to_seconds(now - requests.pending.front().start_time));
+    uint64_t pending_bytes = 0;
+    for (const PendingRequest& pending : requests.pending) pending_bytes += pending.size_bytes;
+    rates.set_pending_bytes(pending_bytes);
     if (now - requests.last_failure_time > kFailureReportPeriod) requests.recent_failure_count = 0;
     rates.set_recent_failure_count(requests.recent_failure_count);
     return counts.request_count + requests.recent_failure_count > 0 || !requests.pending.empty();

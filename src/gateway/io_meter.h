@@ -46,6 +46,7 @@ class IoMeter {
   };
   struct PendingRequest : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
     TimePoint start_time;
+    uint64_t size_bytes = 0;
   };
   struct Requests {
     Counts counts;  // The successes of the current window.

@@ -229,6 +229,22 @@ TEST_F(TrashSpaceTest, WritesGetTheSpaceOfOneEntryAtATimeOldestFirst) {
   }
 }
 
+TEST_F(TrashSpaceTest, FirstPurgeCoversAllWaitingWrites) {
+  fill_trash();
+  fill_until_free_bytes(16 * kMiB);
+  const auto session = open_session(get_gateway(0), 3).value();
+  size_t success_count = 0;
+  constexpr size_t kWriteCount = 80;
+  TaskScope writes(get_gateway(0));
+  for (size_t index = 0; index < kWriteCount; ++index) {
+    writes.spawn([&, index]() -> Task<> {
+      if (co_await session->write(kGiB - (index + 1) * kMiB, make_block('w', kMiB / kBlockBytes))) ++success_count;
+    });
+  }
+  simulator.run_for(20s);
+  EXPECT_EQ(success_count, kWriteCount);
+}
+
 TEST_F(TrashSpaceTest, OverwritesThatGcKeepsUpWithPurgeNothing) {
   fill_trash();
   constexpr uint64_t kLiveBytes = 320 * kMiB;

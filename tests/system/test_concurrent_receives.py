@@ -168,13 +168,14 @@ class ReceiveModel:
 
 
 @pytest.mark.parametrize("round_count, fault_period, seed",
-                         [(4, 4, 1), pytest.param(60, 2, 2, marks=pytest.mark.long)])
+                         [(5, 5, 1), pytest.param(60, 2, 2, marks=pytest.mark.long)])
 def test_receives_leave_whole_snapshots_and_acknowledged_writes(start_cluster, round_count, fault_period, seed):
     model = ReceiveModel(start_cluster(gateway_count=2), random.Random(seed))
     for round_number in range(1, round_count + 1):
         model.run_round(has_fault=round_number % fault_period == 0)
         model.check_round()
-    # The races may have refused every receive, but they must leave nothing that blocks the next one.
+    assert round_count < 60 or len(model.contents) > 2, "no receive has succeeded"
+    # In a few rounds the races may have refused every receive, but they leave nothing that blocks the next one.
     receive_stream(model.cluster, "copy", model.stream)
     model.is_write_acknowledged, model.received_names = False, {"copy"}
     model.check_round()

@@ -76,8 +76,12 @@ def test_format_is_not_guessed_against_the_evidence(cluster, tmp_path):
     for name, cause in {"disk.ova": "a tar archive", "nested.RAW": "named as raw", "damaged.qcow2": "named as qcow2",
                         "cut.img": "whole number of sectors"}.items():
         assert_refused(cluster, cause, "volume", "import", "vm1", tmp_path / name)
-    cluster.run_command("volume", "import", "vm1", tmp_path / "nested.RAW", "--format", "raw")
-    assert read_volume(cluster, "vm1") == (tmp_path / "nested.RAW").read_bytes()
+    run_tool("qemu-img", "create", "-f", "qcow2", "-F", "raw", "-b", "cut.img", tmp_path / "overlay.qcow2", "2M")
+    assert_refused(cluster, "cut.img has", "volume", "import", "vm1", tmp_path / "overlay.qcow2", "--format", "qcow2")
+    for name in ("nested.RAW", "cut.img"):
+        cluster.run_command("volume", "import", name, tmp_path / name, "--format", "raw")
+        content = (tmp_path / name).read_bytes()
+        assert read_volume(cluster, name) == content + bytes(-len(content) % 512)
 
 
 def test_raw_file_with_a_writer_is_refused(cluster, tmp_path):

@@ -60,10 +60,11 @@ def test_guest_sees_no_error_when_its_gateway_restarts_or_holds_old_writes(start
         run_tool("qemu-img", "compare", "-f", "raw", "-F", "raw", uris[0], cluster.directory.parent / "expected.raw")
 
 
-def test_guest_reconnects_over_tls_when_its_gateway_restarts(start_cluster, start_guest):
+@pytest.mark.parametrize("make_uri", [make_exclusive_uri, str], ids=["exclusive", "shared"])
+def test_guest_reconnects_over_tls_when_its_gateway_restarts(start_cluster, start_guest, make_uri):
     cluster = start_cluster(settings=("local.nbd_transport=tls", "cluster.encryption=always"))
     uri = cluster.create_volume("guest", 128 * MIB)
-    guest = start_guest(make_exclusive_uri(uri))
+    guest = start_guest(make_uri(uri))
     guest.read_console_until("filling")
     cluster.restart_processes(["gateway0"])
     guest.wait_for_writes()
@@ -240,13 +241,15 @@ def try_write(handle):
 
 @pytest.mark.long
 @pytest.mark.parametrize("transport", ["tcp", "tls"])
-def test_only_the_guest_that_a_refused_write_paused_is_resumed(start_cluster, start_guest, data_directory, transport):
+@pytest.mark.parametrize("make_uri", [make_exclusive_uri, str], ids=["exclusive", "shared"])
+def test_only_the_guest_that_a_refused_write_paused_is_resumed(start_cluster, start_guest, data_directory, transport,
+                                                               make_uri):
     cluster = start_cluster(settings=("gateway.write_timeout=3s", f"local.nbd_transport={transport}"))
     qmp_directory = data_directory / "qmp"
     qmp_directory.mkdir()
 
     def start_watched_guest(name):
-        return start_guest(make_exclusive_uri(cluster.create_volume(name, 128 * MIB)), "-qmp",
+        return start_guest(make_uri(cluster.create_volume(name, 128 * MIB)), "-qmp",
                            f"unix:{qmp_directory / name},server=on,wait=off", write_error_policy="stop")
 
     refused = start_watched_guest("refused")

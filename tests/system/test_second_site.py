@@ -375,7 +375,7 @@ def test_images_are_imported_and_exported(start_cluster, tmp_path, transport):
     cluster.run_command("snapshot", "create", "vm3", "first")
     write_randomly(cluster, "vm3", random.Random(5))
     cluster.run_command("volume", "export", "vm3@first", tmp_path / "vm3.raw")
-    assert (tmp_path / "vm3.raw").read_bytes() == content + bytes(-len(content) % BLOCK_BYTES)
+    assert (tmp_path / "vm3.raw").read_bytes() == content
     assert (tmp_path / "vm3.raw").stat().st_blocks * 512 < 4 * MIB
 
     run_tool("qemu-img", "create", "-f", "qcow2", "-F", "qcow2", "-b", "vm2.qcow2", tmp_path / "overlay.qcow2")

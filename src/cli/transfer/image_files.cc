@@ -81,8 +81,9 @@ Result<> check_qcow2_chain(const std::string& path) {
   ASSIGN_OR_RETURN(const std::string text,
                    run_program({"qemu-img", "info", "--output=json", "--backing-chain", "-f", "qcow2", path}));
   for (const Json& image : Json::parse(text, nullptr, /*allow_exceptions=*/false)) {
-    if (get_text(image, "format") != "qcow2") continue;
     const std::string file_path = get_text(image, "filename");
+    if (get_text(image, "format") == "raw") RETURN_IF_ERROR(check_whole_sectors(file_path));
+    if (get_text(image, "format") != "qcow2") continue;
     const std::string data_path = get_text(get_field(get_field(image, "format-specific"), "data"), "data-file");
     RETURN_IF_ERROR(check_qcow2_is_complete(file_path, data_path.empty() ? file_path : data_path));
     if (run_program({"qemu-img", "check", "-f", "qcow2", file_path}, kLeakedClustersExitCode)) continue;
@@ -146,7 +147,7 @@ Result<> import_volume(const Config& config, const TransferOptions& options, Out
   const std::string path = get_absolute_path(options.file_path);
   ASSIGN_OR_RETURN(const ImageLock lock, ImageLock::acquire(path));
   ASSIGN_OR_RETURN(const Json image, inspect_image(path, options.file_format));
-  const uint64_t size_bytes = (get_count(image, "virtual-size") + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
+  const uint64_t size_bytes = get_count(image, "virtual-size");  // QEMU rounds it up to whole sectors.
   defer_interrupt();
   const std::string scratch_name = fmt::format("import-{}-{}", std::time(nullptr), getpid());
   Result<RemoteVolume> created = RemoteVolume::create(site, scratch_name, size_bytes);

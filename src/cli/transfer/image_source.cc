@@ -122,14 +122,16 @@ Result<> check_detected_format(const std::string& path, const std::string& detec
         "{} is named as {}, but its first sector is that of a {} image: check the file, and give --format", path,
         named_format, detected_format);
   }
-  if (const uint64_t size_bytes = measure_file_bytes(path);
-      detected_format == "raw" && size_bytes % kImageSectorBytes != 0) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "{} has {} bytes, which is not a whole number of sectors: it is truncated or not a disk image; "
-                      "copy it again, or give --format raw",
-                      path, size_bytes);
-  }
-  return {};
+  return detected_format == "raw" ? check_whole_sectors(path) : Result<>();
+}
+
+Result<> check_whole_sectors(const std::string& path) {
+  const uint64_t size_bytes = measure_file_bytes(path);
+  if (size_bytes % kImageSectorBytes == 0) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{} has {} bytes, which is not a whole number of sectors: it is truncated or not a disk image; "
+                    "copy it again, or import it alone with --format raw",
+                    path, size_bytes);
 }
 
 // Requires that QEMU has opened the file, which validates the header.

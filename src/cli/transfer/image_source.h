@@ -15,6 +15,9 @@ namespace strew {
 // For an import without --format. detected_format is QEMU's guess, raw or qcow2.
 Result<> check_detected_format(const std::string& path, const std::string& detected_format);
 
+// Fails if a raw file ends within a sector.
+Result<> check_whole_sectors(const std::string& path);
+
 // Fails if a table or cluster of a qcow2 file ends beyond its file. data_path is its external data file, or else path.
 Result<> check_qcow2_is_complete(const std::string& path, const std::string& data_path);
 

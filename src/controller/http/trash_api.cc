@@ -83,6 +83,11 @@ std::optional<Trash::Shortage> find_space_shortage(const ControlState& state) {
     shortage.used_bytes += disk.used_bytes;
     shortage.capacity_bytes += disk.capacity_bytes;
   }
+  for (const auto& [id, journal] : state.journals.get_journals()) {
+    if (!is_full || !state.journals.is_gateway_up(journal)) continue;
+    for (const auto& [volume, report] : journal.clients.get_reports())
+      shortage.waiting_bytes += report.writes().pending_bytes();
+  }
   return shortage;
 }
 

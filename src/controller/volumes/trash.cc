@@ -21,6 +21,8 @@ constexpr Duration kTenantSampleInterval = 10min;
 constexpr size_t kMaxQuotedEntryCount = 5;
 // The first purge of a shortage frees this share of the capacity, and each further one twice as much as the previous.
 constexpr uint64_t kCapacityPerFirstPurge = 100;
+// Coding takes 1.5. The rest is because the space is freed unevenly: with 1.5, a tenth of the writes failed.
+constexpr uint64_t kPurgedBytesPerWaitingByte = 2;
 // GC ends a shorter shortage by itself.
 constexpr Duration kMinShortageDuration = 1s;
 constexpr Duration kMaxGapWithinShortage = 2s;
@@ -151,6 +153,8 @@ void Trash::relieve_shortage(const std::optional<Shortage>& shortage) {
   min_used_bytes_ = shortage->used_bytes;
   purge_target_bytes_ =
       std::clamp(2 * purge_target_bytes_, shortage->capacity_bytes / kCapacityPerFirstPurge, shortage->capacity_bytes);
+  // The writes that wait have no time left for several steps.
+  purge_target_bytes_ = std::max(purge_target_bytes_, kPurgedBytesPerWaitingByte * shortage->waiting_bytes);
   purge_for_space(purge_target_bytes_, shortage->cause);
 }
 

@@ -24,6 +24,7 @@ class Trash {
     PurgeCause cause = PurgeCause::kClusterFull;
     uint64_t used_bytes = 0;
     uint64_t capacity_bytes = 0;
+    uint64_t waiting_bytes = 0;  // Of the writes in progress, before coding.
   };
 
   Trash(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store, VolumeCatalog& catalog)

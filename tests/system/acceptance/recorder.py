@@ -63,7 +63,7 @@ async def record_load(session, histories, duration_seconds):
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     for history, gateway in zip(histories.values(), itertools.cycle(session.gateways)):
         if not await session.run_command("volume", "create", history.volume, "--size",
-                                         history.unit_count * history.unit_bytes):
+                                         f"{history.unit_count * history.unit_bytes}B"):
             raise RuntimeError(f"cannot create volume {history.volume}; the record has the error")
         await workload.fill_history(session, session.begin_history(history), gateway)
     print("load_started", flush=True)

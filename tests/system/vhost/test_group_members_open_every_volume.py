@@ -61,5 +61,5 @@ def test_named_user_excludes_the_rest_of_the_group(start_cluster):
     for user in (FIRST_USER, SECOND_USER):
         cluster.run_command("volume", "socket", "vm", "--user", user)
         assert list_admitted_users(cluster) == [user]
-    for user in ("", "no such user", "-1"):
-        assert "neither a user name" in cluster.try_command("volume", "socket", "vm", "--user", user).stderr
+    for user, cause in {"": "it is empty", "no such user": "neither a user name", "-1": "neither a user name"}.items():
+        assert cause in cluster.try_command("volume", "socket", "vm", "--user", user).stderr
