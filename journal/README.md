@@ -76,6 +76,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [The trash, and deletion with clones](design/trash.md)
 - [Sending snapshots to a second site](design/second-site.md)
 - [GC under a sequential overwrite](design/sequential-overwrites.md)
+- [A receive is a transaction in the catalog](design/receive-transaction.md)
 
 ### Clients
 
@@ -89,6 +90,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A gateway reload that keeps its connections](design/gateway-reload.md)
 - [I/O limits of a volume](design/volume-limits.md)
 - [A volume's time at its I/O limit](design/time-at-the-limit.md)
+- [One state machine for the order of writes](design/write-order.md)
 
 ### Disks
 
@@ -119,6 +121,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [An upgraded cluster ends without plaintext](design/plaintext-migration.md)
 - [Tokens, a key ring and gateway keys](design/revocable-credentials.md)
 - [Tenants](design/tenants.md)
+- [Two unsafe defaults that stay](design/open-access-defaults.md)
 
 ### Runtime, build and tests
 
@@ -169,6 +172,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Assumptions about other software](bugs/external-assumptions.md)
 - [Bugs and what found them](bugs/bugs.md)
 - [Changed tests](bugs/test-changes.md)
+- [Existing assertions that the fixes for 0.3.1 changed](bugs/test-changes-0.3.1.md)
 - [Commands of the manual that did harm, and labels that looked equal](bugs/manual-blocks-and-labels.md)
 - [Design review of the lower layers](bugs/design-review-lower-layers.md)
 - [Design review of the tests, tools and manual](bugs/design-review-tests-and-tools.md)
@@ -197,6 +201,22 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A TLS 1.2 connection used one AES key without a limit](bugs/tls-1.2-key-limit.md)
 - [A token in a From header was logged](bugs/token-in-from-header.md)
 - [`volume revoke` fails after a restart with fewer threads](bugs/revoke-fails-after-a-restart-with-fewer-threads.md)
+- [Bills counted requests twice, or not at all](bugs/bills-counted-twice-or-not-at-all.md)
+- [A block that the cipher computed wrongly was valid](bugs/faulty-cipher-was-not-detected.md)
+- [A forced format kept plaintext](bugs/forced-format-kept-plaintext.md)
+- [The former tenant of an assigned volume read the new tenant's writes](bugs/former-tenant-kept-its-access.md)
+- [A key rotation removed the NVMe disks at the next reload](bugs/key-rotation-removed-nvme-disks.md)
+- [Two key procedures locked the controllers out of etcd](bugs/key-steps-trusted-one-file.md)
+- [A recreated tenant got its predecessor's NVMe secrets, and no secret could be revoked](bugs/nvme-secrets-could-not-be-revoked.md)
+- [One tenant's refused requests starved the restoration of another](bugs/one-tenant-starved-the-requests-of-another.md)
+- [A Range header made a controller take gigabytes without a token](bugs/range-header-multiplied-a-response.md)
+- [`key retire --force` kept the NBD connections of the old key](bugs/retired-key-kept-its-nbd-connections.md)
+- [Open: a retired cluster key still unwraps the data key](bugs/retired-key-unwraps-the-data-key.md)
+- [A revoked token worked on a restored etcd, and after a forced recovery](bugs/revoked-token-worked-on-an-older-state.md)
+- [A snapshot export outlived a fence and a permanent deletion](bugs/snapshot-export-outlived-a-fence-and-a-deletion.md)
+- [The snapshots of one tenant stopped the writes of all](bugs/snapshots-of-one-tenant-stopped-all-writes.md)
+- [A tenant within its quotas could not restore its only trash entry](bugs/tenant-could-not-restore-its-volume.md)
+- [A tenant's token set I/O limits at a volume's creation](bugs/tenant-set-io-limits-at-creation.md)
 
 ### Bugs: vhost-user and guests
 
@@ -227,6 +247,11 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [One silent disk hid the proven losses of a volume](bugs/silent-disk-hid-a-proven-loss.md)
 - [A pending acceptance covered later losses](bugs/pending-acceptance-covered-later-losses.md)
 - [Snapshots and clones with lost journal writes were not listed](bugs/clone-with-lost-writes-was-not-listed.md)
+- [`loss list` stopped at 256 ranges](bugs/loss-list-stopped-at-256-ranges.md)
+- [A lost index page hides intact chunks: open](bugs/lost-index-page-hides-intact-chunks.md)
+- [A rollback to a damaged snapshot was neither refused nor listed](bugs/rollback-to-a-damaged-snapshot-was-silent.md)
+- [Two errors of small writes to lost blocks](bugs/small-writes-to-lost-blocks.md)
+- [`verify` reported damage during a drain](bugs/verify-reported-damage-during-a-drain.md)
 
 ### Bugs: status and health
 
@@ -244,6 +269,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Status stated assumptions as facts](bugs/status-stated-assumptions-as-facts.md)
 - [`tolerated_failure_count` was 4 while writes had 10 fragments](bugs/tolerated-failure-count.md)
 - [An unregistered node counted as available](bugs/unregistered-node-counts-as-available.md)
+- [Health was `ok` on older disks that lacked a volume's data](bugs/health-was-ok-on-older-disks.md)
 
 ### Bugs: the journal and takeovers
 
@@ -275,6 +301,11 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Volumes never left a silent owner that could not write](bugs/silent-unwritable-owner.md)
 - [Volumes stayed with a recoverer that could not adopt them](bugs/volumes-stayed-with-a-stuck-recoverer.md)
 - [Writes after an undecided batch were unreadable without a write quorum](bugs/tentative-writes-need-a-write-quorum.md). **Fixed** by [on-demand-takeover](design/on-demand-takeover.md)
+- [One flipped bit without TLS discarded acknowledged writes](bugs/bytes-without-tls-were-not-checked.md)
+- [Nodes that returned from copies confirmed a stale read](bugs/restored-runtime-directory-undid-a-fence.md)
+- [Six recent disk copies made a takeover discard a write](bugs/six-recent-disk-copies-discarded-a-write.md)
+- [A takeover ignored restored disks, and `loss revert` discarded intact writes](bugs/takeover-ignored-restored-disks.md)
+- [A batch without its spare slices was served](bugs/unprotected-batch-was-served-on-full-disks.md)
 
 ### Bugs: the control plane and commands
 
@@ -300,6 +331,13 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [An unsafe stop and an impossible drain were approved](bugs/unsafe-stop-and-drain.md)
 - [An unverified leader denied and invented volumes](bugs/unverified-leader.md)
 - [Waiting requests blocked status and recovery](bugs/blocked-api.md)
+- [A cluster with the same key deleted, read and overwrote another cluster's volumes](bugs/connections-named-no-cluster.md)
+- [Empty and ambiguous values selected a default](bugs/empty-values-selected-defaults.md)
+- [`recover --force` started a new epoch every 3 s](bugs/forced-recovery-looped.md)
+- [`strew local start` could return before a gateway accepted clients](bugs/local-start-returned-before-nbd-listened.md)
+- [A recovery rehearsal replaced production's control state](bugs/rehearsal-replaced-the-control-state.md)
+- [Stale clones replaced running machines at a change of leader](bugs/stale-clones-replaced-live-machines.md)
+- [Every role aborted when a thread could not start](bugs/thread-shortage-aborted-every-role.md)
 
 ### Bugs: repair and disks
 
@@ -329,6 +367,11 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A rollback that a gateway did not see left 11 fragments at health `ok`](bugs/rollback-unseen-by-gateway.md)
 - [A scrub stayed on an executor that could not reach a member](bugs/scrub-stayed-on-a-partitioned-executor.md)
 - [Stripes that lacked 2 fragments finished after most that lacked 1](bugs/urgent-ranges-finished-late.md)
+- [A failed disk under a new path stopped all heartbeats](bugs/failed-disk-under-a-new-path-stopped-heartbeats.md)
+- [A device that appeared late was opened twice](bugs/late-device-was-opened-twice.md)
+- [A partly hung disk counted as healthy](bugs/partly-hung-disk-counted-as-healthy.md)
+- [A refused device had already been written](bugs/refused-device-was-already-written.md)
+- [A scrub needed one executor that reached all members](bugs/scrub-needed-one-executor-for-all-members.md)
 
 ### Bugs: snapshots and space
 
@@ -339,6 +382,15 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [An overwrite after a rollback deletes a live chunk](bugs/overwrite-after-rollback-deletes-a-live-chunk.md)
 - [A refused compaction step used up the GC reserve](bugs/refused-compaction-step-used-up-the-reserve.md)
 - [Sector trims made all trims fail on a full cluster](bugs/sector-trims-blocked-all-trims.md)
+- [The manual's backup and restoration succeeded with wrong content](bugs/backup-blocks-trusted-qemu.md)
+- [An export left its snapshot, and an import its scratch volume](bugs/export-and-import-left-their-temporaries.md)
+- [An import succeeded with content that was not the disk's](bugs/import-accepted-damaged-sources.md)
+- [An increment from 0.2.0 controllers was stored as a whole volume](bugs/increment-without-a-base-origin.md)
+- [A receive could outlive its abort, publish partial content, or act on another volume](bugs/receive-was-a-series-of-commands.md)
+- [The manual's live move erased a volume when it was repeated](bugs/repeated-blockcopy-erased-a-volume.md)
+- [A token expired while its payload was in transfer](bugs/token-expired-during-its-transfer.md)
+- [`send` and `receive` waited for ever after their gateway's machine lost power](bugs/transfer-waited-for-a-dead-gateway.md)
+- [The trash was purged although nothing needed its space](bugs/trash-was-purged-without-need.md)
 
 ### Bugs: clients and gateways
 
@@ -375,3 +427,17 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A TCP timeout looked like a close](bugs/tcp-timeout-looked-like-a-close.md)
 - [The upgrade from 0.1.0 allowed a deletion under a client](bugs/clients-from-before-the-upgrade.md)
 - [A waiting TCP write blocked trims](bugs/waiting-tcp-write-blocked-trims.md)
+- [Cinder left hosts attached, and detached hosts that were in use](bugs/cinder-counted-users-in-its-records.md)
+- [Cinder's `manage` could delete or take away a volume](bugs/cinder-manage-lost-its-source.md)
+- [A QoS per GB failed small Cinder volumes](bugs/cinder-qos-outside-the-range.md)
+- [Closing NBD clients lost writes and replies](bugs/closing-nbd-clients-lost-writes-and-replies.md)
+- [A guest's late write replaced a write after its reconnect](bugs/late-write-of-a-guest-replaced-a-later-one.md)
+- [A rate-limited NVMe volume starved while request memory was scarce](bugs/limited-nvme-volume-starved.md)
+- [Rate-limited and stalled volumes held the budgets of all others](bugs/limited-volumes-held-shared-budgets.md)
+- [An NVMe path with an old size shrank the disk, or stayed disabled](bugs/nvme-path-with-an-old-size.md)
+- [Overlapping forwarded writes deadlocked](bugs/overlapping-forwarded-writes-deadlocked.md)
+- [Overload failed requests that were advancing](bugs/overload-failed-requests-that-advanced.md)
+- [A vhost-user write got EIO after another client had overwritten it](bugs/overwritten-undecided-write-got-eio.md)
+- [A reload dropped the writes that a client had sent before DISC](bugs/reload-dropped-writes-before-a-disconnect.md)
+- [Unused tokens delayed other clients](bugs/unused-tokens-delayed-other-clients.md)
+- [Waiting writes blocked trims, outlasted their timeout, or closed their connections](bugs/waiting-writes-closed-their-connections.md)
