@@ -29,7 +29,7 @@ class Disk {
   // The conditions on which a Disk may use the device whose superblock it has read.
   struct Admission {
     std::vector<const Disk*> predecessors;  // The earlier Disks with the UUID. All have failed.
-    bool is_new_device;                     // An operator has just added it.
+    bool is_new_device;                     // It may be a disk that another machine uses.
   };
   using AdmissionCheck = std::function<Result<Admission>(const Disk&, const Superblock&)>;
 

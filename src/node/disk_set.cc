@@ -18,21 +18,28 @@ DiskSet::DiskSet(Runtime& runtime, const NodeSettings& settings) : runtime_(runt
   for (const std::string& path : settings.disk_paths) add_disk(path, policy);
 }
 
-std::unique_ptr<Disk> DiskSet::make_disk(const std::string& path, ForeignDataPolicy policy, bool is_new_device) {
+std::unique_ptr<Disk> DiskSet::make_disk(const std::string& path, ForeignDataPolicy policy, Origin origin) {
   return std::make_unique<Disk>(runtime_, path, settings_.disk, policy, std::bind_front(&DiskSet::handle_change, this),
-                                maintenance_lock_, std::bind_front(&DiskSet::admit_disk, this, is_new_device));
+                                maintenance_lock_, std::bind_front(&DiskSet::admit_disk, this, origin));
 }
 
-Disk& DiskSet::add_disk(const std::string& path, ForeignDataPolicy policy, bool is_new_device) {
-  return *disks_.emplace_back(make_disk(path, policy, is_new_device));
+Disk& DiskSet::add_disk(const std::string& path, ForeignDataPolicy policy, Origin origin) {
+  return *disks_.emplace_back(make_disk(path, policy, origin));
 }
 
-Result<Disk::Admission> DiskSet::admit_disk(bool is_new_device, const Disk& disk, const Superblock& superblock) {
+Result<Disk::Admission> DiskSet::admit_disk(Origin origin, const Disk& disk, const Superblock& superblock) {
   if (!cluster_id_.empty() && superblock.cluster_id_size != 0 && superblock.get_cluster_id() != cluster_id_) {
     return make_error(ErrorCode::kConflict, "the disk belongs to another cluster");
   }
   if (superblock.is_erased == 0 && removed_uuids_.contains(to_string_view(superblock.uuid))) {
     return make_error(ErrorCode::kConflict, "the disk was removed; erase it to use it again");
+  }
+  const bool is_ownership_checked = origin == Origin::kAddedBeforeStart && machine_disks_;
+  if (is_ownership_checked && superblock.disk_id != DiskId{} &&
+      std::ranges::count(machine_disks_->ids(), std::to_underlying(superblock.disk_id)) == 0) {
+    return make_error(ErrorCode::kConflict,
+                      "disk {} is not recorded at this machine; to move it here, run `strew disk add`",
+                      superblock.disk_id);
   }
   const auto has_same_uuid = [&](const std::unique_ptr<Disk>& other) {
     const Superblock* admitted = other->find_admitted_superblock();
@@ -43,7 +50,7 @@ Result<Disk::Admission> DiskSet::admit_disk(bool is_new_device, const Disk& disk
   });
   if (holder != disks_.end()) RETURN_IF_ERROR(displace_disk(**holder, disk.get_path(), superblock));
   record_disk_cluster(superblock);
-  Disk::Admission admission{.is_new_device = is_new_device};
+  Disk::Admission admission{.is_new_device = origin != Origin::kOwned && !is_ownership_checked};
   for (const auto* disks : {&disks_, &retired_disks_}) {
     for (const auto& other : *disks | std::views::filter(has_same_uuid)) {
       STREW_CHECK(other->has_io_failed());
@@ -100,6 +107,7 @@ void DiskSet::apply_membership(const wire::NodeHeartbeatResponse& reply) {
     retire_disk(path);
     if (std::ranges::count(reply.unerased_uuids(), uuid) != 0) eraser_.start_erasure(path, uuid);
   }
+  machine_disks_ = reply.has_machine_disks() ? std::optional(reply.machine_disks()) : std::nullopt;
   std::map<std::string, uint64_t> devices;
   for (const wire::AddedDevice& device : reply.added_devices()) devices[device.path()] = device.request_id();
   const auto previous_devices = std::exchange(added_devices_, devices);
@@ -119,7 +127,8 @@ void DiskSet::apply_membership(const wire::NodeHeartbeatResponse& reply) {
     }
     // An API request must not be able to destroy foreign data, so force_format does not apply.
     if (std::ranges::count(disks_, path, &Disk::get_path) != 0) continue;
-    add_disk(path, ForeignDataPolicy::kRefuse, previous_devices.has_value()).start();
+    add_disk(path, ForeignDataPolicy::kRefuse, previous_devices ? Origin::kAddedSinceStart : Origin::kAddedBeforeStart)
+        .start();
   }
 }
 

@@ -43,9 +43,12 @@ class DiskSet {
   Event& get_change_event() { return changed_; }
 
  private:
-  std::unique_ptr<Disk> make_disk(const std::string& path, ForeignDataPolicy policy, bool is_new_device = false);
-  Disk& add_disk(const std::string& path, ForeignDataPolicy policy, bool is_new_device = false);
-  Result<Disk::Admission> admit_disk(bool is_new_device, const Disk& disk, const Superblock& superblock);
+  // The reason to open a device. kOwned covers the arguments, the holders and the reopenings.
+  enum class Origin : uint8_t { kOwned, kAddedBeforeStart, kAddedSinceStart };
+
+  std::unique_ptr<Disk> make_disk(const std::string& path, ForeignDataPolicy policy, Origin origin = Origin::kOwned);
+  Disk& add_disk(const std::string& path, ForeignDataPolicy policy, Origin origin = Origin::kOwned);
+  Result<Disk::Admission> admit_disk(Origin origin, const Disk& disk, const Superblock& superblock);
   Result<> displace_disk(Disk& holder, const std::string& path, const Superblock& superblock);
   // Does nothing unless a disk has the path.
   void retire_disk(std::string path);
@@ -58,7 +61,8 @@ class DiskSet {
   Runtime& runtime_;
   const NodeSettings& settings_;
   std::shared_ptr<Semaphore> maintenance_lock_ = std::make_shared<Semaphore>(1);
-  std::optional<std::map<std::string, uint64_t>> added_devices_;  // The request IDs of the last reply, by path.
+  std::optional<std::map<std::string, uint64_t>> added_devices_;        // The request IDs of the last reply, by path.
+  std::optional<wire::NodeHeartbeatResponse::DiskList> machine_disks_;  // As in the last reply.
   std::set<std::string> disk_cluster_ids_;
   Event changed_;
   std::set<std::string> probed_paths_;  // Those that open_holder_device is reading.

@@ -214,6 +214,11 @@ void DiskRegistry::apply_heartbeat(const wire::NodeHeartbeatRequest& request, wi
   response.set_active_cluster_version(get_active_version());
   response.set_machine(machine.record.id());
   *response.mutable_added_devices() = machine.record.added_devices();
+  // The disk of a reclaimed device is recorded at the other machine until it has registered.
+  const auto& devices = machine.record.added_devices();
+  if (devices.empty() || std::ranges::count(devices, request.start_id(), &wire::AddedDevice::request_id) != 0) return;
+  auto& disk_ids = *response.mutable_machine_disks()->mutable_ids();
+  for (const DiskId id : machine.disks) disk_ids.Add(std::to_underlying(id));
 }
 
 DiskRegistry::Machine& DiskRegistry::register_machine(const wire::NodeHeartbeatRequest& request) {
@@ -376,7 +381,9 @@ void DiskRegistry::register_disk(Disk& disk, Machine& machine, const DiskReport&
   if (record.machine() != 0 && record.machine() != machine.record.id()) {
     runtime_.count_event("controller.disk_moved");
     runtime_.get_logger().info("disk_moved disk={} machine={}", record.id(), machine.record.name());
-    machines_.at(disk.get_machine()).disks.erase(disk.get_id());
+    Machine& previous_machine = machines_.at(disk.get_machine());
+    previous_machine.disks.erase(disk.get_id());
+    withdraw_disk_path(previous_machine, record.path());
   }
   machine.disks.insert(disk.get_id());
   record.set_machine(machine.record.id());
@@ -504,9 +511,13 @@ void DiskRegistry::remove_disk(DiskId id) {
   disk.record.set_failure("it was removed");
   save_disk(disk);
   machine.disks.erase(id);
-  const auto has_same_path = [&](DiskId other) { return disks_.at(other).record.path() == disk.record.path(); };
-  // The path may already belong to the disk's replacement.
-  if (std::ranges::none_of(machine.disks, has_same_path)) withdraw_device(disk.get_machine(), disk.record.path());
+  withdraw_disk_path(machine, disk.record.path());
+}
+
+// path is that of a disk that is no longer in machine.disks. It may already belong to the disk's replacement.
+void DiskRegistry::withdraw_disk_path(const Machine& machine, const std::string& path) {
+  const auto has_same_path = [&](DiskId other) { return disks_.at(other).record.path() == path; };
+  if (std::ranges::none_of(machine.disks, has_same_path)) withdraw_device(MachineId{machine.record.id()}, path);
 }
 
 void DiskRegistry::set_maintenance(MachineId id, bool is_in_maintenance) {

@@ -118,6 +118,7 @@ class DiskRegistry {
   Machine& register_machine(const wire::NodeHeartbeatRequest& request);
   void set_rack(Machine& machine, const std::string& label);
   void reclaim_added_devices(const Machine& returned);
+  void withdraw_disk_path(const Machine& machine, const std::string& path);
   void rename_machine(Machine& machine, const std::string& name);
   Disk* apply_disk_report(Machine& machine, const DiskReport& report);
   void register_disk(Disk& disk, Machine& machine, const DiskReport& report);

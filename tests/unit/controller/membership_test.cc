@@ -105,6 +105,29 @@ TEST_F(MembershipTest, RenamedMachineKeepsItsIdDisksAndAddedDevices) {
   EXPECT_EQ(count_events("disk_failed") + count_events("disk_moved"), 0);
 }
 
+TEST_F(MembershipTest, AddedPathIsWithdrawnWhenItsDiskRegistersOnAnotherMachine) {
+  start_cluster();
+  for (const char* path : {"/moved", "/other"}) {
+    ASSERT_TRUE(call_api("POST", "/v1/devices", {{"machine", "n0"}, {"path", path}}));
+  }
+  auto& disks = *nodes[0].heartbeat.mutable_disks();
+  disks[1].set_path("/moved");
+  restart_node(nodes[0]);
+  simulator.run_for(4s);
+  EXPECT_THAT(nodes[0].reply.value().machine_disks().ids(), testing::ElementsAre(disks[0].id(), disks[1].id()));
+  *nodes[1].heartbeat.add_disks() = disks[1];
+  disks.RemoveLast();
+  restart_node(nodes[0]);
+  restart_node(nodes[1]);
+  simulator.run_for(10s);
+  ASSERT_EQ(count_events("disk_moved"), 1);
+  restart_controllers();
+  simulator.run_for(5s);
+  ASSERT_EQ(nodes[0].reply.value().added_devices_size(), 1);
+  EXPECT_EQ(nodes[0].reply.value().added_devices(0).path(), "/other");
+  EXPECT_THAT(nodes[0].reply.value().machine_disks().ids(), testing::ElementsAre(disks[0].id()));
+}
+
 TEST_F(MembershipTest, RenamedNodeRegistersOnlyWhenADiskIdentifiesIt) {
   start_cluster(14, 1);
   const uint32_t machine_id = nodes[0].reply.value().machine();

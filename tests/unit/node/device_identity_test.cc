@@ -45,6 +45,15 @@ class DeviceIdentityTest : public NodeTest {
     disk.set_faults({.is_missing = true});
     ASSERT_TRUE(simulator.run_until([&] { return !get_report().failure().empty(); }, 2s));
   }
+  void restart_with_added_disk(uint32_t disk_id) {
+    update_second_superblock([&](Superblock& superblock) {
+      ++superblock.uuid[0];
+      superblock.disk_id = DiskId{disk_id};
+    });
+    added_devices.emplace_back().set_path(kSecondPath);
+    restart_node();
+    simulator.run_for(1s);
+  }
   void expect_refusal_without_write(const std::string& path, const std::string& cause) {
     EXPECT_THAT(find_report(path).failure(), testing::HasSubstr(cause));
     EXPECT_EQ(find_report(path).uuid(), "");
@@ -111,6 +120,29 @@ TEST_F(DeviceIdentityTest, DiskOfAnotherClusterInTheArgumentsIsRefusedUnchanged)
 TEST_F(DeviceIdentityTest, AddedDiskThatAnotherMachineUsesIsRefusedUnchanged) {
   update_second_superblock([](Superblock& superblock) { ++superblock.uuid[0]; });
   add_device(kSecondPath);
+  simulate_use_by_another_machine();
+  expect_refusal_without_write(kSecondPath, "is in use");
+}
+
+TEST_F(DeviceIdentityTest, AddedDiskThatIsRecordedAtAnotherMachineIsRefusedUntilItIsAddedAgain) {
+  machine_disks.emplace().add_ids(1);
+  restart_with_added_disk(3);
+  simulator.run_for(20s);
+  expect_refusal_without_write(kSecondPath, "disk 3 is not recorded at this machine");
+  added_devices.back().set_request_id(1);
+  simulator.run_for(9s);
+  EXPECT_EQ(find_report(kSecondPath).failure(), "");
+  EXPECT_NE(find_report(kSecondPath).uuid(), "");
+}
+
+TEST_F(DeviceIdentityTest, AddedDiskThatIsRecordedAtThisMachineOpensWithoutDelay) {
+  machine_disks.emplace().add_ids(3);
+  restart_with_added_disk(3);
+  EXPECT_NE(find_report(kSecondPath).uuid(), "");
+}
+
+TEST_F(DeviceIdentityTest, AddedDiskInUseIsRefusedUnchangedIfTheReplyHasNoDiskList) {
+  restart_with_added_disk(3);
   simulate_use_by_another_machine();
   expect_refusal_without_write(kSecondPath, "is in use");
 }

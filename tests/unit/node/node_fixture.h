@@ -202,6 +202,7 @@ class NodeHarness {
   uint64_t next_lane = 0;
   std::vector<uint64_t> live_lanes;
   std::vector<wire::AddedDevice> added_devices;
+  std::optional<wire::NodeHeartbeatResponse::DiskList> machine_disks;
   wire::GetSweepRecordsResponse sweep_page;
   wire::NodeHeartbeatRequest last_heartbeat;
   RpcClient client{client_process, settings.cluster_key};
@@ -225,6 +226,7 @@ class NodeHarness {
     response.body.set_machine(5);
     response.body.set_next_lane(next_lane);
     response.body.mutable_added_devices()->Assign(added_devices.begin(), added_devices.end());
+    if (machine_disks) *response.body.mutable_machine_disks() = *machine_disks;
     response.body.set_are_journals_encrypted(are_journals_encrypted);
     for (const auto& report : request.body.disks()) {
       if (report.uuid().empty()) continue;
