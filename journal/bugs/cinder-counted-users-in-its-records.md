@@ -30,4 +30,14 @@ A failed attach removes its user. A deletion, revert or unmanage removes the dri
 **What remains.** Attachments of the previous driver share the user `default`, so two concurrent detaches of those still leave the host attached.
 `os-force_detach` and a *repeated* `os-terminate_connection` reach the driver as the same call, so the latter still detaches a host's only guest.
 
+**A regression of this fix**, found by an independent model-run review. A repeated `os-initialize_connection` added a user that no record stores. A detach or forced detach
+then removed only that user, or only the record's, and the host still wrote to an `available` volume. Now a host's other users end with the user of its last record.
+`terminate_connection` cannot tell a detach after a refresh from the end of a temporary connection, so it notes the host in the admin metadata, and `remove_export` detaches it.
+`remove_export` cannot decide alone: Cinder calls it before the record is removed, names no record, and also calls it after a failed attach or an upload.
+Leaving every detach to `remove_export` would make a repeated `os-terminate_connection` harmless, but a single one would no longer stop the host's writes.
+
+Where the calls are ambiguous, the host is detached: after a temporary connection through the API on a guest's host, the volume's next `remove_export` detaches that host.
+A temporary connection also still detaches a guest that `os-attach` attached. One case keeps access: a refresh made while another attachment is reserved looks like that attachment's
+connection, and outlasts the deletion of the host's attachment if the reservation still exists then. A forced detach removes it.
+
 **Tests.** `test_cinder_races.py` orders the calls with a proxy. `test_attachment_ends_with_its_last_user`.

@@ -6,7 +6,8 @@ a random user, which the driver writes to the connector that Cinder then stores 
 
 Invariants:
 - A user that a record has referenced once, and that none references now, is stale.
-- A user that no record has referenced is that of a temporary connection, or of an unfinished or failed call.
+- A user that no record has referenced is that of a temporary connection, of a refresh, or of an unfinished or
+  failed call. It ends at the latest with the last record of its host, unless a record without a connector may own it.
 """
 
 import hashlib
@@ -22,6 +23,8 @@ from strew_cinder.api_client import JsonObject
 DEFAULT_USER = "default"
 USER_PREFIX = "cinder-"
 USER_KEY = "strew_user"
+# Ends a user that was added for an attached host while no attach was in progress, so that no new record can own it.
+REFRESH_SUFFIX = "-refresh"
 # The users that the volume's records referenced at the time. An update of a record overwrites one without a detach.
 PREDECESSORS_KEY = "strew_predecessors"
 
@@ -55,18 +58,20 @@ class AttachmentUsers:
         self.cluster_users = {HostUser(attachment["host_nqn"], user)
                               for attachment in attachments for user in attachment.get("users", [DEFAULT_USER])}
         records = objects.VolumeAttachmentList.get_all_by_volume_id(context.get_admin_context(), volume_id)
-        self._record_count = len(records)
         self._has_reserved_record = any(record.attach_status == "reserved" for record in records)
         self._connectors = [record.connector for record in records if (record.connector or {}).get("nqn")]
+        self._has_record_without_connector = len(records) > len(self._connectors)
         self._referenced_users = set(map(get_host_user, self._connectors))
 
-    def assign_user(self, connector: JsonObject) -> HostUser:
+    def assign_user(self, connector: JsonObject, is_attaching: bool) -> HostUser:
         """Writes the new user to `connector`, and replaces any that a caller has put there."""
         connector.pop(USER_KEY, None)
         connector.pop(PREDECESSORS_KEY, None)
         # Otherwise no record can store it. The callers of os-initialize_connection repeat it, and terminate only once.
         if self._has_reserved_record or self._connectors:
-            connector[USER_KEY] = make_user_prefix(connector) + uuid.uuid4().hex
+            is_refresh = self._find_host_connectors(connector) and not (is_attaching or self._has_reserved_record)
+            suffix = REFRESH_SUFFIX if is_refresh else ""
+            connector[USER_KEY] = make_user_prefix(connector) + uuid.uuid4().hex + suffix
             connector[PREDECESSORS_KEY] = sorted(self._referenced_users)
         return get_host_user(connector)
 
@@ -77,6 +82,22 @@ class AttachmentUsers:
         """Only for a volume that is in no connection's use. It spares the hosts that an operator has attached."""
         return {entry for entry in self.cluster_users - self._referenced_users if entry.user.startswith(USER_PREFIX)}
 
+    def find_leftover_users(self, connector: JsonObject) -> set[HostUser]:
+        """Returns the users of the host of `connector` that remain after the users of all its records have ended."""
+        users = self._find_host_users(connector)
+        if users & self._referenced_users:
+            return set()
+        return {entry for entry in users
+                if entry.user.endswith(REFRESH_SUFFIX) or not self._has_record_without_connector}
+
+    def has_host_record(self, connector: JsonObject) -> bool:
+        return bool(self._find_host_connectors(connector))
+
+    def may_end_last_record(self, connector: JsonObject) -> bool:
+        """Whether a terminate_connection with `connector` can be the first call of the detach of its host."""
+        is_temporary = USER_KEY in connector and get_host_user(connector) not in self._referenced_users
+        return not (is_temporary or connector in self._connectors) and len(self._find_host_connectors(connector)) == 1
+
     def find_terminated_users(self, connector: JsonObject, is_forced: bool) -> set[HostUser]:
         if connector in self._connectors:
             return self._find_record_users(connector)
@@ -86,19 +107,20 @@ class AttachmentUsers:
             unreferenced_users = {entry for entry in unreferenced_users
                                   if entry.user == DEFAULT_USER or entry.user.startswith(prefix)}
         temporary_users = unreferenced_users - self.find_stale_users()
-        host_connectors = [stored for stored in self._connectors if stored["nqn"] == connector["nqn"]]
+        host_connectors = self._find_host_connectors(connector)
         if temporary_users or is_forced or USER_KEY in connector or len(host_connectors) != 1:
             return unreferenced_users
         # os-force_detach passes the operator's connector instead of the record's, and does not set is_forced.
         return self._find_record_users(host_connectors[0])
+
+    def _find_host_connectors(self, connector: JsonObject) -> list[JsonObject]:
+        return [stored for stored in self._connectors if stored["nqn"].strip() == connector["nqn"].strip()]
 
     def _find_host_users(self, connector: JsonObject) -> set[HostUser]:
         return {entry for entry in self.cluster_users if entry.host_nqn == get_host_user(connector).host_nqn}
 
     def _find_record_users(self, connector: JsonObject) -> set[HostUser]:
         users = {get_host_user(connector)} | self.find_stale_users()
-        if self._record_count == 1:  # The host disconnects, so its other users are those of failed calls.
-            users |= self._find_host_users(connector)
         other_connectors = list(self._connectors)
         other_connectors.remove(connector)
         return users - set(map(get_host_user, other_connectors))

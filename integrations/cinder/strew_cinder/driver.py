@@ -20,6 +20,7 @@ from cinder.volume import configuration, driver, volume_types, volume_utils
 from oslo_config import cfg
 from oslo_log import log
 
+from strew_cinder import pending_detaches
 from strew_cinder.api_client import ApiClient, ApiError, JsonObject
 from strew_cinder.attachment_users import DEFAULT_USER, AttachmentUsers, HostUser, get_host_user
 
@@ -293,7 +294,10 @@ class StrewDriver(driver.VolumeDriver):
         """The cluster stores the attachments."""
 
     def remove_export(self, context: object, volume: Volume) -> None:
-        """See create_export."""
+        """Completes os-detach and os-force_detach. Cinder removes the record only if this succeeds."""
+        for host_nqn in pending_detaches.list_hosts(volume.id):
+            self._remove_host_users(volume, host_nqn, self._fetch_users(volume).cluster_users)
+            pending_detaches.remove_host(volume.id, host_nqn)
 
     def validate_connector(self, connector: JsonObject) -> None:
         for key in ("nqn",) if self.configuration.strew_authenticate_hosts else ("nqn", "ip"):
@@ -323,10 +327,11 @@ class StrewDriver(driver.VolumeDriver):
 
     def initialize_connection(self, volume: Volume, connector: JsonObject) -> JsonObject:
         self.validate_connector(connector)
+        pending_detaches.remove_host(volume.id, get_host_user(connector).host_nqn)
         self._apply_limits(volume, volume.volume_type_id)  # The QoS of its type may have changed.
         users = self._fetch_users(volume)
         self._remove_users(volume, users.find_stale_users())
-        host_user = users.assign_user(connector)
+        host_user = users.assign_user(connector, is_attaching=volume.status == "attaching")
         body = {"host_nqn": host_user.host_nqn}
         if host_user.user != DEFAULT_USER:
             body["user"] = host_user.user
@@ -346,7 +351,7 @@ class StrewDriver(driver.VolumeDriver):
                          "portals": portals, "discard": True}}
 
     def terminate_connection(self, volume: Volume, connector: JsonObject | None, **options: Any) -> bool:
-        """Without a connector it detaches all hosts. Returns whether another user still needs the connection."""
+        """Without a connector it detaches all hosts. True makes the deletion of an attachment skip remove_export."""
         if not connector:
             with ignore_status(HTTPStatus.NOT_FOUND):
                 self._send_request("DELETE", make_path("attachments", volume.name), {"all": True})
@@ -354,7 +359,13 @@ class StrewDriver(driver.VolumeDriver):
         if not connector.get("nqn"):
             return False  # Such a connector was never attached.
         host_nqn = get_host_user(connector).host_nqn
-        users = self._fetch_users(volume).find_terminated_users(connector, bool(options.get("force")))
+        attachment_users = self._fetch_users(volume)
+        users = attachment_users.find_terminated_users(connector, bool(options.get("force")))
+        if attachment_users.may_end_last_record(connector):
+            pending_detaches.add_host(volume.id, host_nqn)
         self._remove_users(volume, {entry for entry in users if entry.host_nqn != host_nqn})
         # Also without users, because an earlier attempt may have removed them without the owner's confirmation.
-        return self._remove_host_users(volume, host_nqn, users)
+        if self._remove_host_users(volume, host_nqn, users) and attachment_users.has_host_record(connector):
+            # Fetched again, so that the later of two concurrent detaches sees both.
+            self._remove_users(volume, self._fetch_users(volume).find_leftover_users(connector))
+        return True

@@ -99,6 +99,39 @@ def check_temporary_connection_and_forced_detach(cluster, cinder, proxy):
     assert list_subsystems(cluster, volume) == set()
 
 
+def check_detach_after_refresh(cluster, cinder, proxy):
+    volume = create_multiattach_volume(cinder)
+
+    def force_detach(attachment):
+        cinder.run_action(volume, "os-force_detach", attachment_id=attachment, connector=FIRST_CONNECTOR)
+
+    def terminate_and_detach(attachment):
+        cinder.run_action(volume, "os-terminate_connection", "in-use", connector=FIRST_CONNECTOR)
+        cinder.run_action(volume, "os-detach", attachment_id=attachment)
+
+    def delete_during_reservation(attachment):
+        reserved_attachment = reserve_attachment(cinder, volume)
+        delete_attachment(cinder, attachment)
+        delete_attachment(cinder, reserved_attachment)
+
+    for detach_host in (force_detach, terminate_and_detach, delete_during_reservation):
+        attachment, _ = cinder.attach_volume(volume, FIRST_CONNECTOR)
+        cinder.run_action(volume, "os-initialize_connection", "in-use", connector=FIRST_CONNECTOR)
+        detach_host(attachment)
+        assert list_subsystems(cluster, volume) == set(), detach_host.__name__
+
+    # The deletion of an attachment does not complete the pending detach of another host.
+    other_attachment, other_info = cinder.attach_volume(volume, SECOND_CONNECTOR)
+    for action in ("os-initialize_connection", "os-terminate_connection"):
+        cinder.run_action(volume, action, "in-use", connector=SECOND_CONNECTOR)
+    attachment, _ = cinder.attach_volume(volume, FIRST_CONNECTOR)
+    cinder.run_action(volume, "os-initialize_connection", "in-use", connector=FIRST_CONNECTOR)
+    delete_attachment(cinder, attachment)
+    assert list_subsystems(cluster, volume) == {other_info["target_nqn"]}
+    delete_attachment(cinder, other_attachment)
+    assert list_subsystems(cluster, volume) == set()
+
+
 def check_failed_attach(cluster, cinder, proxy):
     volume = cinder.create_object("volume", size=1)
     attachment = reserve_attachment(cinder, volume)
@@ -172,7 +205,8 @@ def check_limits_outside_the_range(cluster, cinder, proxy):
 
 @pytest.mark.parametrize("checks", [
     pytest.param([check_concurrent_detaches, check_detach_during_attach, check_updated_attachment,
-                  check_temporary_connection_and_forced_detach, check_failed_attach], id="attach"),
+                  check_temporary_connection_and_forced_detach, check_detach_after_refresh, check_failed_attach],
+                 id="attach"),
     pytest.param([check_failed_manage, check_concurrent_manages, check_manage_of_migrated_volume,
                   check_limits_outside_the_range], id="manage")])
 def test_cluster_agrees_with_the_records(start_cluster, checks):
