@@ -336,6 +336,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [`recover --force` started a new epoch every 3 s](bugs/forced-recovery-looped.md)
 - [`strew local start` could return before a gateway accepted clients](bugs/local-start-returned-before-nbd-listened.md)
 - [A recovery rehearsal replaced production's control state](bugs/rehearsal-replaced-the-control-state.md)
+- [A snapshot just after a recovery lacked acknowledged writes](bugs/snapshot-after-a-recovery-lacked-writes.md)
 - [Stale clones replaced running machines at a change of leader](bugs/stale-clones-replaced-live-machines.md)
 - [Every role aborted when a thread could not start](bugs/thread-shortage-aborted-every-role.md)
 

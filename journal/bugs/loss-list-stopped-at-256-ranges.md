@@ -17,4 +17,6 @@ Its first version skipped the readable blocks. But a gateway serves a lost index
 **Cost.** The owner holds about 20 bytes per range. A list of more than 256 ranges needs a gateway that has audited the volume.
 If an owner's first audit is partial, it cannot keep the proven ranges of its predecessor beyond the first 256. It lists those that it can no longer prove as unavailable.
 
+**A gap** that a review found: a new owner whose audit was partial, because disks were silent, knew only the record's 256 ranges, and ended the list there. It now refuses the page while its ranges are fewer bytes than the record's `lost_bytes`.
+
 **Tests:** `ManyRangesTest`, `test_manual_restores_thousands_of_lost_ranges.py`.

@@ -14,10 +14,7 @@ constexpr size_t kMaxServerTlsHandshakesPerThread = 32;
 }  // namespace
 
 RpcServer::RpcServer(Runtime& runtime, const ClusterKey& key, RpcSettings settings)
-    : runtime_(runtime),
-      key_(key),
-      settings_(add_missing_link(runtime, std::move(settings))),
-      scope_(runtime) {}
+    : runtime_(runtime), key_(key), settings_(add_missing_link(runtime, std::move(settings))), scope_(runtime) {}
 
 Result<> RpcServer::listen(const std::string& address) {
   ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener, runtime_.listen(address));

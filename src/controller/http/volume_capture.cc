@@ -31,6 +31,8 @@ Result<> locate_for_capture(ControlState& state, const VolumeCatalog::Volume& vo
   captured.snapshot.set_size_bytes(record.size_bytes());
   if (record.journal() != 0) {
     ASSIGN_OR_RETURN(captured.owner_address, find_owner_address(state, volume));
+    if (captured.owner_address.empty())
+      return make_error(ErrorCode::kBusy, "its gateway has not reported since the recovery");
     if (state.snapshots.is_capturing(captured.id))
       return make_error(ErrorCode::kBusy, "another snapshot is being taken");
   } else if (record.loss().has_undecided()) {
@@ -111,6 +113,7 @@ Result<> complete_capture(ControlState& state, CapturedVolume& captured) {
   if (volume->get_record().size_bytes() != captured.snapshot.size_bytes())
     return make_error(ErrorCode::kBusy, "it was resized");
   if (is_attached) return {};
+  STREW_CHECK(volume->get_record().journal() == 0);  // Otherwise the root lacks the journal's writes.
   // An empty string would hide the other snapshots' chunks from GC, sweep and verification after a rollback.
   const std::string& root = volume->get_record().root();
   captured.snapshot.set_root(root.empty() ? std::string(kEmptyRoot) : root);

@@ -66,6 +66,14 @@ Result<wire::ListLossRangesResponse> list_loss_ranges(const LossState& loss,
   }
   const BlockSet* blocks = loss.get_reported_blocks(static_cast<LossRangeKind>(request.kind()));
   if (blocks == nullptr) return make_error(ErrorCode::kBusy, "the gateway has not finished the volume's audit");
+  // After a partial audit, a new owner knows only the ranges that the record lists.
+  if (ByteRanges first_ranges;
+      request.kind() == Request::LOST &&
+      list_byte_ranges(*blocks, loss.get_volume_bytes(), first_ranges) < loss.get_recorded().report().lost_bytes()) {
+    return make_error(
+        ErrorCode::kConflict,
+        "the gateway cannot list all lost ranges while disks are silent: start their machines, or remove them");
+  }
   wire::ListLossRangesResponse page;
   page.set_has_more(append_byte_ranges(*blocks, request.first_offset(), loss.get_volume_bytes(), kLossRangesPerPage,
                                        *page.mutable_ranges()));
