@@ -12,6 +12,7 @@ from cinder_service import FaultInjectingProxy, run_cinder
 from test_cinder import create_volume_type, get_settings, read_data
 
 from bench.local_cluster import GIB, MIB, wait_until
+from known_defect import assert_promise, mark_known_defect
 from volume_content import open_volume
 
 FIRST_CONNECTOR, SECOND_CONNECTOR = ({"nqn": f"nqn.2027-01.test:{host}", "host": host} for host in ("first", "second"))
@@ -216,3 +217,30 @@ def test_cluster_agrees_with_the_records(start_cluster, checks):
         for check in checks:
             check(cluster, cinder, proxy)
             proxy.clear_faults()
+
+
+def check_repeated_terminate(cluster, cinder):
+    volume = cinder.create_object("volume", size=1)
+    cinder.attach_volume(volume, FIRST_CONNECTOR)
+    for action in ("os-initialize_connection", "os-terminate_connection", "os-terminate_connection"):
+        cinder.run_action(volume, action, "in-use", connector=FIRST_CONNECTOR)
+    assert_promise(bool(list_subsystems(cluster, volume)), "the host of a running guest is detached")
+
+
+def check_refresh_during_reservation(cluster, cinder):
+    volume = create_multiattach_volume(cinder)
+    attachments = [cinder.attach_volume(volume, FIRST_CONNECTOR)[0], reserve_attachment(cinder, volume)]
+    cinder.send_request("POST", f"/volumes/{volume}/action",
+                        {"os-initialize_connection": {"connector": FIRST_CONNECTOR}})
+    for attachment in attachments:
+        delete_attachment(cinder, attachment)
+    assert_promise(not list_subsystems(cluster, volume), "a host is attached to a volume without records")
+
+
+@pytest.mark.long
+@mark_known_defect("Cinder does not tell the driver which record a connection belongs to")
+@pytest.mark.parametrize("check", [check_repeated_terminate, check_refresh_during_reservation])
+def test_cluster_agrees_with_the_records_after_ambiguous_calls(start_cluster, check):
+    cluster = start_cluster(disk_size_bytes=GIB)
+    with FaultInjectingProxy(cluster) as proxy, run_cinder(cluster, [proxy.url]) as cinder:
+        check(cluster, cinder)
