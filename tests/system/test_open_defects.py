@@ -30,7 +30,6 @@ TIMING_DEPENDENT_SCRIPTS = {
     "handoff_in_a_control_outage_stops_the_volume",
     "health_is_ok_while_a_spare_lane_has_a_failed_disk",
     "partly_cut_off_recoverer_is_never_replaced",
-    "reload_with_threads_resets_a_new_vhost_connection",
     "working_gateway_is_taken_over_as_unwritable",
 }
 
@@ -65,7 +64,8 @@ def test_script_shows_no_defect(script_path, strew_binary, data_directory, tmp_p
         environment = dict(
             os.environ, STREW=str(strew_binary), STREW_SOURCE=str(REPOSITORY_ROOT), DATA_DIRECTORY=str(data_directory),
             BASE_PORT=str(base_port), PREVIOUS_STREW=str(REPOSITORY_ROOT / "build/f58c9f2/strew"),
-            DEBIAN_IMAGE_DIRECTORY=str(DEBIAN_IMAGE_DIRECTORY), PYTHONPATH=str(SCRIPT_DIRECTORY.parent))
+            DEBIAN_IMAGE_DIRECTORY=str(DEBIAN_IMAGE_DIRECTORY),
+            PYTHONPATH=f"{REPOSITORY_ROOT}:{SCRIPT_DIRECTORY.parent}")
         exit_status = run_script(script_path, environment, log_path)
     output = log_path.read_text(errors="replace")
     # Python also exits with 1 after a failed import, so that status counts only together with the verdict.
