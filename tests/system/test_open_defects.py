@@ -19,12 +19,13 @@ pytestmark = pytest.mark.long
 
 SCRIPT_DIRECTORY = Path(__file__).parent / "open_defects"
 DEBIAN_IMAGE_DIRECTORY = REPOSITORY_ROOT / "build/debian-image"
-PORT_COUNT = 200
+PORT_COUNT = 100
 SCRIPT_TIMEOUT_SECONDS = 1500
 CLEANUP_TIMEOUT_SECONDS = 120
 HELPER_MODULES = {
-    "api_client", "api_helper", "async_clients", "cluster_helper", "libvirt_helper", "linux_host", "manual_helper",
-    "operator_helper", "raw_nbd_helper", "repair_cluster", "stress_helper", "systemd_guest", "unix_nbd"}
+    "api_client", "api_helper", "async_clients", "cluster_helper", "identity_helper", "libvirt_helper", "linux_host",
+    "manual_helper", "operator_helper", "raw_nbd_helper", "recovery_helper", "repair_cluster", "stress_helper",
+    "systemd_guest", "unix_nbd"}
 TIMING_DEPENDENT_SCRIPTS = {
     "client_that_exits_during_a_reload_stays_listed",
     "handoff_in_a_control_outage_stops_the_volume",
