@@ -270,6 +270,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [`tolerated_failure_count` was 4 while writes had 10 fragments](bugs/tolerated-failure-count.md)
 - [An unregistered node counted as available](bugs/unregistered-node-counts-as-available.md)
 - [Health was `ok` on older disks that lacked a volume's data](bugs/health-was-ok-on-older-disks.md)
+- [Status ignored dead machines after a stall of the leader](bugs/status-ignored-dead-machines-after-a-stall.md)
 
 ### Bugs: the journal and takeovers
 
@@ -372,6 +373,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A device that appeared late was opened twice](bugs/late-device-was-opened-twice.md)
 - [A partly hung disk counted as healthy](bugs/partly-hung-disk-counted-as-healthy.md)
 - [A refused device had already been written](bugs/refused-device-was-already-written.md)
+- [A restarted node wrote to an added disk that had moved](bugs/restarted-node-wrote-to-a-moved-added-disk.md)
 - [A scrub needed one executor that reached all members](bugs/scrub-needed-one-executor-for-all-members.md)
 
 ### Bugs: snapshots and space

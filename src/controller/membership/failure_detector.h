@@ -60,7 +60,8 @@ class FailureDetector {
   bool is_start_running(MachineId id) const;
   // Whether the machine has an address, and is in maintenance or was heard within machine_grace_period.
   bool may_return(MachineId id) const;
-  // The machines that have neither answered in this term nor been marked silent. They may have been down for long.
+  // The machines that have not answered within suspect_timeout, and are not yet marked silent because this leader is
+  // new or was interrupted. They may have been down for long.
   size_t count_unverified_machines() const;
   bool has_reported_since(MachineId id, Duration time) const {
     return machines_.contains(id) && machines_.at(id).heartbeat_at > time;
