@@ -8,4 +8,4 @@
 
 **Fix.** It counts each unmarked machine without a recent answer. Counting all that have not answered since the interruption would have reported 0 failures after every stall of the leader.
 
-**Test.** `StatusTest.MachinesThatDieBeforeAnInterruptionOfTheLeaderCountWithinTheSuspectTimeout`.
+**Test.** Only seed 273, which fails without the fix until its trace changes. A scripted test with 4 crashes and a paused leader also passed without the fix, for a reason that was not traced, and was dropped.

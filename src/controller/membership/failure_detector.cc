@@ -178,7 +178,8 @@ bool FailureDetector::may_return(MachineId id) const {
 size_t FailureDetector::count_unverified_machines() const {
   return std::ranges::count_if(registry_.get_machines(), [&](const auto& entry) {
     const auto evidence = machines_.find(entry.first);
-    return !entry.second.record.is_silent() && (evidence == machines_.end() || !is_recent(evidence->second.answered_at));
+    return !entry.second.record.is_silent() &&
+           (evidence == machines_.end() || !is_recent(evidence->second.answered_at));
   });
 }
 
