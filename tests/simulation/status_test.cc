@@ -47,6 +47,20 @@ class StatusTest : public SessionFixture {
   }
 };
 
+TEST_F(StatusTest, DeadMachinesCountWhileTheLeaderIsInterruptedRepeatedly) {
+  simulator.run_for(30s);  // The journal is then empty, so its gateway reports no missing slices.
+  ASSERT_TRUE(is_success(wait_for_health(cluster, "ok")));
+  SimulatedProcess& leader = cluster.find_member(get_json("/v1/status").at("leader").get<std::string>()).process;
+  for (size_t index = 0; index < 4; ++index) cluster.crash(cluster.get_node(index), /*is_power_loss=*/true);
+  for (int pause_count = 0; pause_count < 6; ++pause_count) {
+    leader.pause();
+    simulator.run_for(600ms);
+    leader.resume();
+    simulator.run_for(100ms);
+  }
+  EXPECT_EQ(get_json("/v1/status").at("tolerated_failure_count"), 0);
+}
+
 TEST_F(StatusTest, NewLeaderNeverReportsReadOnly) {
   EXPECT_THAT(get_json_after_leader_change("/v1/status").at("health").get<std::string>(),
               testing::AnyOf("ok", "degraded"));

@@ -149,6 +149,7 @@ void FailureDetector::record_refusal(const std::string& address, const std::stri
 void FailureDetector::record_answer(MachineId id) {
   const Duration gap = observed_time_ - machines_[id].answered_at.value_or(Duration::zero());
   machines_[id].answered_at = observed_time_;
+  machines_[id].verified_until = runtime_.now() + settings_.suspect_timeout;
   if (gap < settings_.suspect_timeout) return;
   for (const DiskId disk : registry_.get_machines().at(id).disks) {
     disks_[disk].progressed_at = std::min(disks_[disk].progressed_at + gap, observed_time_);
@@ -179,7 +180,7 @@ size_t FailureDetector::count_unverified_machines() const {
   return std::ranges::count_if(registry_.get_machines(), [&](const auto& entry) {
     const auto evidence = machines_.find(entry.first);
     return !entry.second.record.is_silent() &&
-           (evidence == machines_.end() || !is_recent(evidence->second.answered_at));
+           (evidence == machines_.end() || runtime_.now() >= evidence->second.verified_until);
   });
 }
 

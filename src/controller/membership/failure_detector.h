@@ -89,6 +89,7 @@ class FailureDetector {
     std::optional<Duration> heartbeat_at;
     std::optional<Duration> answered_at;      // By a heartbeat or a probe.
     std::optional<Duration> start_probed_at;  // The reply had the recorded start ID.
+    TimePoint verified_until;                 // On the runtime's clock, which also advances during interruptions.
     Duration registered_at{};
     Duration in_maintenance_at{};
     Duration next_probe_at{};
