@@ -41,3 +41,8 @@ A temporary connection also still detaches a guest that `os-attach` attached. On
 connection, and outlasts the deletion of the host's attachment if the reservation still exists then. A forced detach removes it.
 
 **Tests.** `test_cinder_races.py` orders the calls with a proxy. `test_attachment_ends_with_its_last_user`.
+
+**Found afterwards** by an independent model-run test, and open. Each has a script in `tests/system/open_defects/`.
+
+- A host that was refreshed keeps write access after its attachment is updated with another host and deleted, as on 0.3.0. `terminate_connection` removes leftover users only of the host in its connector.
+- A pending detach never expires, so a failed attach of another host detaches a running guest long after its temporary connection. Clearing the pending detaches in `create_export` was considered and not built: an attach between `os-terminate_connection` and `os-detach` would then leave the first host with access.

@@ -28,3 +28,5 @@ Accepting any byte of that sector would trust the decoder to fail on QEMU's padd
 **What remains.** An unpadded file that is compressed with zstd is refused, and needs `qemu-img convert` first. A raw file has no length field, so one that is cut exactly at a sector cannot be recognized.
 
 **Tests.** `tests/system/test_image_files.py`, which cuts eight qcow2 layouts by one byte.
+
+**Found afterwards** by an independent model-run test, and open: these checks refuse two intact images that 0.3.0 imports. One is a zstd qcow2 that ends within a sector, since only deflate clusters are checked by decompression. The other is an overlay whose raw backing file ends within a sector. Each has a script in `tests/system/open_defects/`.

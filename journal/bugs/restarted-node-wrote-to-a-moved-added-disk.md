@@ -17,3 +17,8 @@ Observing the superblock for 6 s, as `disk add` does, misses an owner that is pa
 **What remains.** Disks in a node's arguments open before any reply, as the earlier entry describes. A holder of the control log on an added device opens on the word of a new leader, whose state is outdated if etcd was restored from before the move.
 
 **Tests.** `MembershipTest.AddedPathIsWithdrawnWhenItsDiskRegistersOnAnotherMachine`, `DeviceIdentityTest.AddedDiskThatIsRecordedAt*` and `AddedDiskInUseIsRefusedUnchangedIfTheReplyHasNoDiskList`.
+
+**Found afterwards** by an independent model-run test, and open. Each has a script in `tests/system/open_defects/`.
+
+- This fix withdraws a former path even if a newer request has added it for another disk, so concurrent `disk add` commands for exchanged disks lose one path (18 of 18 pairs). The fix stays, because the old bug wrote to a live disk. Proposed: withdraw a path only under the request ID with which the moved disk registered.
+- The former machine is told of the disk until the new one has registered it. If it boots in the second in which the observation ends, both write, and the disk fails (7 of 7 runs with reads of 400 ms, and on 0.3.0). No acknowledged write was lost.
