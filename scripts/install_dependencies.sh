@@ -19,7 +19,7 @@ test_packages=(
 case "${1:-}" in
   build) packages=("${build_packages[@]}") ;;
   test) packages=("${build_packages[@]}" "${test_packages[@]}") ;;
-  long) packages=("${build_packages[@]}" "${test_packages[@]}" debootstrap) ;;
+  long) packages=("${build_packages[@]}" "${test_packages[@]}" debootstrap fuse3 nbdkit) ;;
   *) echo "usage: $0 build|test|long" >&2; exit 2 ;;
 esac
 
