@@ -49,8 +49,8 @@ class Host(HostProcesses):
                 with path.open("wb") as disk_file:
                     disk_file.truncate(options.disk_mib * MIB)
             self.start_role("node", f"{self.name}-{node_index}" if node_index else self.name, NODE_PORT + node_index,
-                            "--emulation-file", self.directory / "emulation", "--rack", options.rack,
-                            *(f"--disk={path}" for path in paths))
+                            "--emulation-file", self.directory / "emulation",
+                            *(("--rack", options.rack) if options.rack else ()), *(f"--disk={path}" for path in paths))
 
     def start_gateway(self, name: str, index: int, *arguments: object) -> None:
         self.start_role("gateway", name, FIRST_GATEWAY_PORT + index, "--nbd-listen",
