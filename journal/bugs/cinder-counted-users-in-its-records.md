@@ -28,7 +28,6 @@ A failed attach removes its user. A deletion, revert or unmanage removes the dri
 **Cost.** One more request and one query for each attach, detach and deletion. The driver needs cluster version 2. A failed attach takes up to twice `strew_api_timeout`.
 
 **What remains.** Attachments of the previous driver share the user `default`, so two concurrent detaches of those still leave the host attached.
-`os-force_detach` and a *repeated* `os-terminate_connection` reach the driver as the same call, so the latter still detaches a host's only guest.
 
 **A regression of this fix**, found by an independent model-run review. A repeated `os-initialize_connection` added a user that no record stores. A detach or forced detach
 then removed only that user, or only the record's, and the host still wrote to an `available` volume. Now a host's other users end with the user of its last record.
@@ -36,13 +35,9 @@ then removed only that user, or only the record's, and the host still wrote to a
 `remove_export` cannot decide alone: Cinder calls it before the record is removed, names no record, and also calls it after a failed attach or an upload.
 Leaving every detach to `remove_export` would make a repeated `os-terminate_connection` harmless, but a single one would no longer stop the host's writes.
 
-Where the calls are ambiguous, the host is detached: after a temporary connection through the API on a guest's host, the volume's next `remove_export` detaches that host.
-A temporary connection also still detaches a guest that `os-attach` attached. One case keeps access: a refresh made while another attachment is reserved looks like that attachment's
+A temporary connection still detaches a guest that `os-attach` attached. One case keeps access: a refresh made while another attachment is reserved looks like that attachment's
 connection, and outlasts the deletion of the host's attachment if the reservation still exists then. A forced detach removes it.
 
 **Tests.** `test_cinder_races.py` orders the calls with a proxy. `test_attachment_ends_with_its_last_user`.
 
-**Found afterwards** by an independent model-run test, and open. Each has a script in `tests/system/open_defects/`.
-
-- A host that was refreshed keeps write access after its attachment is updated with another host and deleted, as on 0.3.0. `terminate_connection` removes leftover users only of the host in its connector.
-- A pending detach never expires, so a failed attach of another host detaches a running guest long after its temporary connection. Clearing the pending detaches in `create_export` was considered and not built: an attach between `os-terminate_connection` and `os-detach` would then leave the first host with access.
+[Three further defects](cinder-detached-the-wrong-host.md) were fixed afterwards.

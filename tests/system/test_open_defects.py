@@ -23,12 +23,11 @@ PORT_COUNT = 100
 SCRIPT_TIMEOUT_SECONDS = 1500
 CLEANUP_TIMEOUT_SECONDS = 120
 HELPER_MODULES = {
-    "api_client", "api_helper", "async_clients", "cinder_helper", "cluster_helper", "identity_helper", "libvirt_helper",
+    "api_client", "api_helper", "async_clients", "cluster_helper", "identity_helper", "libvirt_helper",
     "linux_host", "loss_helper", "manual_helper", "operator_helper", "raw_nbd_helper", "recovery_helper",
     "repair_cluster", "stress_helper", "systemd_guest", "unix_nbd"}
 TIMING_DEPENDENT_SCRIPTS = {
     "client_that_exits_during_a_reload_stays_listed",
-    "former_machine_opens_a_disk_that_its_new_machine_is_loading",
     "handoff_in_a_control_outage_stops_the_volume",
     "health_is_ok_while_a_spare_lane_has_a_failed_disk",
     "partly_cut_off_recoverer_is_never_replaced",

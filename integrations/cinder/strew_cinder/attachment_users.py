@@ -76,51 +76,56 @@ class AttachmentUsers:
         return get_host_user(connector)
 
     def find_stale_users(self) -> set[HostUser]:
-        return set().union(*map(get_predecessors, self._connectors)) & (self.cluster_users - self._referenced_users)
+        """Includes the other users of a host whose last record was overwritten."""
+        users = set().union(*map(get_predecessors, self._connectors)) & (self.cluster_users - self._referenced_users)
+        return users.union(*(self.find_leftover_users(entry.host_nqn) for entry in users))
 
     def find_orphaned_users(self) -> set[HostUser]:
         """Only for a volume that is in no connection's use. It spares the hosts that an operator has attached."""
         return {entry for entry in self.cluster_users - self._referenced_users if entry.user.startswith(USER_PREFIX)}
 
-    def find_leftover_users(self, connector: JsonObject) -> set[HostUser]:
-        """Returns the users of the host of `connector` that remain after the users of all its records have ended."""
-        users = self._find_host_users(connector)
+    def find_leftover_users(self, host_nqn: str) -> set[HostUser]:
+        """Returns the users of `host_nqn` that remain after the users of all its records have ended."""
+        users = self._find_host_users(host_nqn)
         if users & self._referenced_users:
             return set()
         return {entry for entry in users
                 if entry.user.endswith(REFRESH_SUFFIX) or not self._has_record_without_connector}
 
-    def has_host_record(self, connector: JsonObject) -> bool:
-        return bool(self._find_host_connectors(connector))
+    def has_host_record(self, host_nqn: str) -> bool:
+        return any(entry.host_nqn == host_nqn for entry in self._referenced_users)
+
+    def has_other_terminated_record(self, host_nqn: str) -> bool:
+        """Whether a record of another host than `host_nqn` has no user in the cluster, and so awaits its removal."""
+        return any(entry.host_nqn != host_nqn for entry in self._referenced_users - self.cluster_users)
 
     def may_end_last_record(self, connector: JsonObject) -> bool:
         """Whether a terminate_connection with `connector` can be the first call of the detach of its host."""
         is_temporary = USER_KEY in connector and get_host_user(connector) not in self._referenced_users
         return not (is_temporary or connector in self._connectors) and len(self._find_host_connectors(connector)) == 1
 
-    def find_terminated_users(self, connector: JsonObject, is_forced: bool) -> set[HostUser]:
+    def find_terminated_users(self, connector: JsonObject, spares_record: bool) -> set[HostUser]:
         if connector in self._connectors:
             return self._find_record_users(connector)
-        unreferenced_users = self._find_host_users(connector) - self._referenced_users
+        unreferenced_users = self._find_host_users(get_host_user(connector).host_nqn) - self._referenced_users
         if self._has_reserved_record:  # Its user may be in the cluster already.
             prefix = make_user_prefix(strip_user_keys(connector))
             unreferenced_users = {entry for entry in unreferenced_users
                                   if entry.user == DEFAULT_USER or entry.user.startswith(prefix)}
         temporary_users = unreferenced_users - self.find_stale_users()
         host_connectors = self._find_host_connectors(connector)
-        if temporary_users or is_forced or USER_KEY in connector or len(host_connectors) != 1:
+        if temporary_users or spares_record or USER_KEY in connector or len(host_connectors) != 1:
             return unreferenced_users
-        # os-force_detach passes the operator's connector instead of the record's, and does not set is_forced.
+        # os-force_detach passes the operator's connector instead of the record's, and does not set `force`.
         return self._find_record_users(host_connectors[0])
 
     def _find_host_connectors(self, connector: JsonObject) -> list[JsonObject]:
         return [stored for stored in self._connectors if stored["nqn"].strip() == connector["nqn"].strip()]
 
-    def _find_host_users(self, connector: JsonObject) -> set[HostUser]:
-        return {entry for entry in self.cluster_users if entry.host_nqn == get_host_user(connector).host_nqn}
+    def _find_host_users(self, host_nqn: str) -> set[HostUser]:
+        return {entry for entry in self.cluster_users if entry.host_nqn == host_nqn}
 
     def _find_record_users(self, connector: JsonObject) -> set[HostUser]:
-        users = {get_host_user(connector)} | self.find_stale_users()
         other_connectors = list(self._connectors)
         other_connectors.remove(connector)
-        return users - set(map(get_host_user, other_connectors))
+        return {get_host_user(connector)} - set(map(get_host_user, other_connectors))

@@ -6,6 +6,7 @@ Each call can be repeated: an object that already has the name is that of an ear
 import contextlib
 import math
 import socket
+import threading
 from collections.abc import Iterator
 from http import HTTPStatus
 from pathlib import Path
@@ -14,10 +15,11 @@ from urllib.parse import quote
 
 from cinder import exception, interface, objects
 from cinder.common import constants
-from cinder.context import get_admin_context
+from cinder.context import RequestContext, get_admin_context
 from cinder.objects import Snapshot, Volume, VolumeType
 from cinder.volume import configuration, driver, volume_types, volume_utils
 from oslo_config import cfg
+from oslo_context.context import get_current
 from oslo_log import log
 
 from strew_cinder import pending_detaches
@@ -110,11 +112,12 @@ class StrewDriver(driver.VolumeDriver):
     """Thin volumes on a Strew cluster, attached over NVMe/TCP."""
 
     VERSION = "1.1.0"
-    SUPPORTS_ACTIVE_ACTIVE = True  # It keeps no state.
+    SUPPORTS_ACTIVE_ACTIVE = True  # It keeps no state between requests.
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
         self.configuration.append_config_values(OPTIONS)
+        self._last_export = threading.local()
 
     @staticmethod
     def get_driver_options() -> list[cfg.Opt]:
@@ -287,17 +290,32 @@ class StrewDriver(driver.VolumeDriver):
     def unmanage(self, volume: Volume) -> None:
         self._remove_orphaned_users(volume)
 
-    def create_export(self, context: object, volume: Volume, connector: JsonObject) -> None:
+    def create_export(self, context: RequestContext, volume: Volume, connector: JsonObject) -> None:
         """An attachment is all that a host needs."""
+        self._last_export.request_id = context.request_id
 
     def ensure_export(self, context: object, volume: Volume) -> None:
         """The cluster stores the attachments."""
 
-    def remove_export(self, context: object, volume: Volume) -> None:
+    def remove_export(self, context: RequestContext, volume: Volume) -> None:
         """Completes os-detach and os-force_detach. Cinder removes the record only if this succeeds."""
-        for host_nqn in pending_detaches.list_hosts(volume.id):
-            self._remove_host_users(volume, host_nqn, self._fetch_users(volume).cluster_users)
-            pending_detaches.remove_host(volume.id, host_nqn)
+        if getattr(self._last_export, "request_id", None) == context.request_id:
+            return  # It ends a failed attach or the connection of an upload, and no record.
+        self._complete_detaches(volume, context.request_id)
+
+    def _complete_detaches(self, volume: Volume, request_id: str | None = None) -> None:
+        """Detaches each pending host whose record has ended, or is the one that the request `request_id` removes."""
+        hosts = pending_detaches.fetch_hosts(volume.id)
+        for pending_request_id, host_nqn in hosts.items():
+            users = self._fetch_users(volume)
+            # os-force_detach makes both calls in one request. os-detach follows any earlier os-terminate_connection.
+            if request_id is None or request_id in hosts:
+                is_record_ending = request_id == pending_request_id
+            else:
+                is_record_ending = not users.has_other_terminated_record(host_nqn)
+            if is_record_ending or not users.has_host_record(host_nqn):
+                self._remove_host_users(volume, host_nqn, users.cluster_users)
+                pending_detaches.remove_requests(volume.id, {pending_request_id})
 
     def validate_connector(self, connector: JsonObject) -> None:
         for key in ("nqn",) if self.configuration.strew_authenticate_hosts else ("nqn", "ip"):
@@ -360,12 +378,15 @@ class StrewDriver(driver.VolumeDriver):
             return False  # Such a connector was never attached.
         host_nqn = get_host_user(connector).host_nqn
         attachment_users = self._fetch_users(volume)
-        users = attachment_users.find_terminated_users(connector, bool(options.get("force")))
+        is_repeated = host_nqn in pending_detaches.fetch_hosts(volume.id).values()
+        spares_record = is_repeated or bool(options.get("force"))
+        users = attachment_users.find_terminated_users(connector, spares_record) | attachment_users.find_stale_users()
         if attachment_users.may_end_last_record(connector):
-            pending_detaches.add_host(volume.id, host_nqn)
+            pending_detaches.add_host(volume.id, host_nqn, get_current().request_id)
         self._remove_users(volume, {entry for entry in users if entry.host_nqn != host_nqn})
         # Also without users, because an earlier attempt may have removed them without the owner's confirmation.
-        if self._remove_host_users(volume, host_nqn, users) and attachment_users.has_host_record(connector):
+        if self._remove_host_users(volume, host_nqn, users) and attachment_users.has_host_record(host_nqn):
             # Fetched again, so that the later of two concurrent detaches sees both.
-            self._remove_users(volume, self._fetch_users(volume).find_leftover_users(connector))
+            self._remove_users(volume, self._fetch_users(volume).find_leftover_users(host_nqn))
+        self._complete_detaches(volume)
         return True

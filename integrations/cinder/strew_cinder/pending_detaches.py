@@ -4,26 +4,32 @@ The end of a temporary connection and the detach of a refreshed attachment reach
 Only the detach continues with remove_export, which does not name the host, and which another service may receive.
 """
 
-import hashlib
-
 from cinder import context, db
 
 KEY_PREFIX = "strew_pending_detach_"
 
 
-def make_metadata_key(host_nqn: str) -> str:
-    return KEY_PREFIX + hashlib.sha256(host_nqn.encode()).hexdigest()
-
-
-def add_host(volume_id: str, host_nqn: str) -> None:
-    metadata = {make_metadata_key(host_nqn): host_nqn}
+def add_host(volume_id: str, host_nqn: str, request_id: str) -> None:
+    earlier_request_ids = list_request_ids(volume_id, host_nqn) - {request_id}
+    metadata = {KEY_PREFIX + request_id: host_nqn}
     db.volume_admin_metadata_update(context.get_admin_context(), volume_id, metadata, delete=False)
+    remove_requests(volume_id, earlier_request_ids)
 
 
 def remove_host(volume_id: str, host_nqn: str) -> None:
-    db.volume_admin_metadata_delete(context.get_admin_context(), volume_id, make_metadata_key(host_nqn))
+    remove_requests(volume_id, list_request_ids(volume_id, host_nqn))
 
 
-def list_hosts(volume_id: str) -> list[str]:
+def remove_requests(volume_id: str, request_ids: set[str]) -> None:
+    for request_id in request_ids:
+        db.volume_admin_metadata_delete(context.get_admin_context(), volume_id, KEY_PREFIX + request_id)
+
+
+def list_request_ids(volume_id: str, host_nqn: str) -> set[str]:
+    return {request_id for request_id, pending_nqn in fetch_hosts(volume_id).items() if pending_nqn == host_nqn}
+
+
+def fetch_hosts(volume_id: str) -> dict[str, str]:
+    """Returns the NQNs by the ID of the request that has called terminate_connection."""
     metadata = db.volume_admin_metadata_get(context.get_admin_context(), volume_id)
-    return [host_nqn for key, host_nqn in metadata.items() if key.startswith(KEY_PREFIX)]
+    return {key.removeprefix(KEY_PREFIX): host_nqn for key, host_nqn in metadata.items() if key.startswith(KEY_PREFIX)}

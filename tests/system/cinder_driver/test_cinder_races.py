@@ -133,6 +133,42 @@ def check_detach_after_refresh(cluster, cinder, proxy):
     assert list_subsystems(cluster, volume) == set()
 
 
+def make_temporary_connection(cinder, volume, connector):
+    for action in ("os-initialize_connection", "os-terminate_connection"):
+        cinder.run_action(volume, action, "in-use", connector=connector)
+
+
+def check_update_after_refresh(cluster, cinder, proxy):
+    volume = cinder.create_object("volume", size=1)
+    for is_forced in (False, True):
+        attachment, _ = cinder.attach_volume(volume, FIRST_CONNECTOR)
+        cinder.run_action(volume, "os-initialize_connection", "in-use", connector=FIRST_CONNECTOR)
+        assert update_attachment(cinder, attachment, SECOND_CONNECTOR)[0] == 200
+        if is_forced:
+            cinder.send_request("POST", f"/volumes/{volume}/action",
+                                {"os-initialize_connection": {"connector": SECOND_CONNECTOR}})
+            cinder.run_action(volume, "os-force_detach", attachment_id=attachment, connector=SECOND_CONNECTOR)
+        else:
+            delete_attachment(cinder, attachment)
+        assert list_subsystems(cluster, volume) == set()
+
+
+def check_calls_after_temporary_connection(cluster, cinder, proxy):
+    volume = create_multiattach_volume(cinder)
+    attachment, connection_info = cinder.attach_volume(volume, FIRST_CONNECTOR)
+    make_temporary_connection(cinder, volume, FIRST_CONNECTOR)
+    cinder.run_action(volume, "os-terminate_connection", "in-use", connector=FIRST_CONNECTOR)
+    assert list_subsystems(cluster, volume) == {connection_info["target_nqn"]}, "a repeated os-terminate_connection"
+
+    failed_attachment = reserve_attachment(cinder, volume)
+    assert update_attachment(cinder, failed_attachment, {"nqn": "invalid", "host": "second"})[0] == 500
+    delete_attachment(cinder, failed_attachment)
+    assert list_subsystems(cluster, volume) == {connection_info["target_nqn"]}, "a failed attach of another host"
+
+    cinder.run_action(volume, "os-detach", attachment_id=attachment)
+    assert list_subsystems(cluster, volume) == set()
+
+
 def check_failed_attach(cluster, cinder, proxy):
     volume = cinder.create_object("volume", size=1)
     attachment = reserve_attachment(cinder, volume)
@@ -208,6 +244,7 @@ def check_limits_outside_the_range(cluster, cinder, proxy):
     pytest.param([check_concurrent_detaches, check_detach_during_attach, check_updated_attachment,
                   check_temporary_connection_and_forced_detach, check_detach_after_refresh, check_failed_attach],
                  id="attach"),
+    pytest.param([check_update_after_refresh, check_calls_after_temporary_connection], id="refresh"),
     pytest.param([check_failed_manage, check_concurrent_manages, check_manage_of_migrated_volume,
                   check_limits_outside_the_range], id="manage")])
 def test_cluster_agrees_with_the_records(start_cluster, checks):
@@ -217,14 +254,6 @@ def test_cluster_agrees_with_the_records(start_cluster, checks):
         for check in checks:
             check(cluster, cinder, proxy)
             proxy.clear_faults()
-
-
-def check_repeated_terminate(cluster, cinder):
-    volume = cinder.create_object("volume", size=1)
-    cinder.attach_volume(volume, FIRST_CONNECTOR)
-    for action in ("os-initialize_connection", "os-terminate_connection", "os-terminate_connection"):
-        cinder.run_action(volume, action, "in-use", connector=FIRST_CONNECTOR)
-    assert_promise(bool(list_subsystems(cluster, volume)), "the host of a running guest is detached")
 
 
 def check_refresh_during_reservation(cluster, cinder):
@@ -239,7 +268,7 @@ def check_refresh_during_reservation(cluster, cinder):
 
 @pytest.mark.long
 @mark_known_defect("Cinder does not tell the driver which record a connection belongs to")
-@pytest.mark.parametrize("check", [check_repeated_terminate, check_refresh_during_reservation])
+@pytest.mark.parametrize("check", [check_refresh_during_reservation])
 def test_cluster_agrees_with_the_records_after_ambiguous_calls(start_cluster, check):
     cluster = start_cluster(disk_size_bytes=GIB)
     with FaultInjectingProxy(cluster) as proxy, run_cinder(cluster, [proxy.url]) as cinder:
