@@ -12,6 +12,7 @@ namespace {
 constexpr uint64_t kMaxCommitSectors = 272;
 constexpr uint64_t kMinSegmentSectors = 16;
 constexpr uint64_t kMaxReadGapSectors = 4;  // Slices that are this close are read together.
+constexpr size_t kMaxConcurrentReads = 128;
 static_assert(count_commit_sectors(sizeof(SliceHeader) + kMaxSliceBytes) <= kMaxCommitSectors);
 
 uint64_t get_first_sector(const SliceLocation& location) { return location.stream_offset / kSectorPayloadBytes; }
@@ -271,7 +272,21 @@ Task<Result<std::vector<Result<Buffer>>>> LaneLog::read(std::vector<SliceLocatio
     return std::tuple(locations[index].segment_nonce, locations[index].stream_offset, index);
   });
   std::vector<Result<Buffer>> slices(locations.size());
-  for (size_t begin = 0, end = 0; begin < order.size(); begin = end) {
+  Result<> result;
+  const auto read_run = [&](RegionPosition start, uint64_t end_sector, std::span<const size_t> indexes) -> Task<> {
+    const DiskExtents extents = catalog_.get_state().segments.at(start.nonce).extents;
+    const Result<Buffer> sectors = co_await io_.read_with_zero_fill(
+        slice_extents(extents, start.sector, end_sector - start.sector), traffic_class);
+    if (!sectors) {
+      result = std::unexpected(sectors.error());
+      co_return;
+    }
+    for (const size_t index : indexes) {
+      slices[index] = extract_stream_bytes(start, *sectors, locations[index].stream_offset, locations[index].size_bytes);
+    }
+  };
+  TaskScope reads(io_.get_runtime());
+  for (size_t begin = 0, end = 0; result && begin < order.size(); begin = end) {
     const RegionPosition start{locations[order[begin]].segment_nonce, get_first_sector(locations[order[begin]])};
     uint64_t end_sector = start.sector;
     for (; end < order.size(); ++end) {
@@ -279,15 +294,11 @@ Task<Result<std::vector<Result<Buffer>>>> LaneLog::read(std::vector<SliceLocatio
       if (location.segment_nonce != start.nonce || get_first_sector(location) > end_sector + kMaxReadGapSectors) break;
       end_sector = get_end_sector(location);
     }
-    const DiskExtents extents = catalog_.get_state().segments.at(start.nonce).extents;
-    CO_ASSIGN_OR_RETURN(const Buffer sectors,
-                        co_await io_.read_with_zero_fill(
-                            slice_extents(extents, start.sector, end_sector - start.sector), traffic_class));
-    for (size_t index = begin; index < end; ++index) {
-      const SliceLocation& location = locations[order[index]];
-      slices[order[index]] = extract_stream_bytes(start, sectors, location.stream_offset, location.size_bytes);
-    }
+    reads.spawn(read_run(start, end_sector, std::span(order).subspan(begin, end - begin)));
+    co_await reads.join(kMaxConcurrentReads - 1);
   }
+  co_await reads.join();
+  CO_RETURN_IF_ERROR(result);
   co_return slices;
 }
 

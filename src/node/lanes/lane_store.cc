@@ -13,6 +13,12 @@ namespace {
 constexpr LaneId kAllLanes{UINT64_MAX};
 constexpr size_t kMaxLaneCount = 2 * kMaxLiveLanes;
 constexpr uint64_t kMaxPageBytes = 2 * kMiB;
+// A page ends after this time, so that it arrives within the recoverer's timeout however slow the disk is.
+constexpr Duration kMaxPageTime = 2s;
+// The reads of a page bypass the disk's scheduler, so appends wait for a whole step. Steps grow while they are short.
+constexpr uint64_t kFirstStepBytes = 32 * kKiB;
+constexpr uint64_t kStepGrowthFactor = 4;
+constexpr Duration kMaxGrowingStepTime = 50ms;
 constexpr Duration kReclaimDelay = 100ms;
 constexpr Duration kHangPollInterval = 250ms;
 constexpr Duration kMinScrubInterval = 5s;
@@ -270,15 +276,33 @@ Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::read_page(const wire
   const LaneId id{request.target().lane()};
   CO_RETURN_IF_ERROR(co_await log_.flush());
 
-  const Semaphore::Permit lock = co_await segment_mutex_.acquire();
+  Runtime& runtime = io_.get_runtime();
+  const TimePoint end_time = runtime.now() + kMaxPageTime;
   Message<wire::RecoverLaneResponse> response;
-  SliceList page = list_page(request, response.body);
-  CO_ASSIGN_OR_RETURN(const auto slices, co_await read_slices(std::move(page), wire::TRAFFIC_CLIENT));
-  for (const auto& [key, content] : slices) {
-    response.body.add_sequences(key.sequence);
-    response.body.add_slice_sizes(content.size());
-    response.payload.push_back(content);
-  }
+  SliceKey next_key{id, request.first_sequence()};
+  size_t remaining_count = request.is_single_slice() ? 1 : settings_.max_listing_count;
+  uint64_t page_bytes = 0;
+  uint64_t step_bytes = kFirstStepBytes;
+  do {
+    // The pages of all lanes take turns. Between two steps, a compaction may move the slices.
+    const Semaphore::Permit lock = co_await segment_mutex_.acquire();
+    const TimePoint start_time = runtime.now();
+    SliceList step =
+        list_slices(next_key, remaining_count, std::min(step_bytes, kMaxPageBytes - page_bytes), response.body);
+    if (step.empty()) break;
+    next_key.sequence = step.back().first.sequence + 1;
+    remaining_count -= step.size();
+    CO_ASSIGN_OR_RETURN(const auto slices, co_await read_slices(std::move(step), wire::TRAFFIC_CLIENT));
+    for (const auto& [key, content] : slices) {
+      response.body.add_sequences(key.sequence);
+      response.body.add_slice_sizes(content.size());
+      response.payload.push_back(content);
+      page_bytes += content.size();
+    }
+    if (runtime.now() - start_time < kMaxGrowingStepTime) {
+      step_bytes = std::min(kStepGrowthFactor * step_bytes, kMaxPageBytes);
+    }
+  } while (response.body.has_more() && remaining_count > 0 && page_bytes < kMaxPageBytes && runtime.now() < end_time);
   report_completeness(id, response.body);
   CO_RETURN_IF_ERROR(co_await catalog_.sync());
   co_return response;
@@ -295,25 +319,24 @@ bool LaneStore::fence_lane(LaneId id) {
   return false;
 }
 
-LaneStore::SliceList LaneStore::list_page(const wire::RecoverLaneRequest& request,
-                                          wire::RecoverLaneResponse& response) {
-  const LaneId id{request.target().lane()};
-  const int64_t max_count = request.is_single_slice() ? 1 : settings_.max_listing_count;
+LaneStore::SliceList LaneStore::list_slices(SliceKey first_key, size_t max_count, uint64_t max_read_bytes,
+                                            wire::RecoverLaneResponse& response) {
   const MutexLock lock(mutex_);
-  SliceList page;
-  const Lane* lane = find_lane(id);
-  if (lane == nullptr) return page;
+  SliceList slices;
+  response.set_has_more(false);
+  const Lane* lane = find_lane(first_key.lane);
+  if (lane == nullptr) return slices;
   STREW_CHECK(lane->record.is_fenced);
   response.set_truncation(lane->record.truncation);
   if (lane->first_sequence_since_open) response.set_first_sequence_since_open(*lane->first_sequence_since_open);
-  uint64_t page_bytes = 0;
-  auto slice = lane->slices.lower_bound(request.first_sequence());
-  for (; slice != lane->slices.end() && page_bytes < kMaxPageBytes && std::ssize(page) < max_count; ++slice) {
-    page.emplace_back(SliceKey{id, slice->first}, slice->second);
-    page_bytes += slice->second.size_bytes;
+  uint64_t read_bytes = 0;
+  auto slice = lane->slices.lower_bound(first_key.sequence);
+  for (; slice != lane->slices.end() && read_bytes < max_read_bytes && slices.size() < max_count; ++slice) {
+    slices.emplace_back(SliceKey{first_key.lane, slice->first}, slice->second);
+    read_bytes += round_up(slice->second.size_bytes, kSectorBytes);
   }
   response.set_has_more(slice != lane->slices.end());
-  return page;
+  return slices;
 }
 
 void LaneStore::report_completeness(LaneId id, wire::RecoverLaneResponse& response) {

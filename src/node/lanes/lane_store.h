@@ -86,7 +86,9 @@ class LaneStore {
   Task<Result<>> sync_truncation(LaneId id);
   // Returns whether the lane was live and not yet fenced.
   bool fence_lane(LaneId id);
-  SliceList list_page(const wire::RecoverLaneRequest& request, wire::RecoverLaneResponse& response);
+  // Lists at most max_count slices from first_key on, and stops once their reads take max_read_bytes.
+  SliceList list_slices(SliceKey first_key, size_t max_count, uint64_t max_read_bytes,
+                        wire::RecoverLaneResponse& response);
   void report_completeness(LaneId id, wire::RecoverLaneResponse& response);
   void index_slice(SliceKey key, SliceLocation location);
   void drop_corrupt_slice(SliceKey key);
