@@ -99,7 +99,8 @@ Task<Result<>> Journal::wait_until_acknowledged(uint64_t sequence, TimePoint dea
 }
 
 bool Journal::is_stalled() const {
-  return count_sealed_batches() > 0 && services_.runtime.now() - batches_.front()->seal_time > kStallThreshold;
+  return count_sealed_batches() > 0 &&
+         services_.runtime.now() - std::max(batches_.front()->seal_time, last_quorum_time_) > kStallThreshold;
 }
 
 TimePoint Journal::get_seal_time() const {
@@ -309,7 +310,7 @@ void Journal::record_durable_slice(Batch& batch, Attempt& attempt, size_t index,
     is_completion_timely_ = now <= batch.completion_deadline;
     if (batch.rule != CommitRule::kAllSlicesOrMarker) return;
   } else {
-    batch.quorum_time = now;
+    batch.quorum_time = last_quorum_time_ = now;
     sample_quorum_latency(batch.seal_time, now);
     // A marker takes about as long as a quorum.
     batch.completion_deadline =

@@ -40,8 +40,9 @@ class Journal {
   Task<Result<>> wait_until_acknowledged(uint64_t sequence, TimePoint deadline = kNoDeadline);
   uint64_t get_first_unacknowledged() const { return commit_.get_first_unacknowledged(); }
   uint64_t get_last_sequence() const { return get_first_unacknowledged() + batches_.size() - 1; }
-  // True while a batch has been waiting for its quorum for over a second.
+  // True while a batch has been waiting for over a second in which no batch has reached its quorum.
   bool is_stalled() const;
+  TimePoint get_last_quorum_time() const { return last_quorum_time_; }
 
   // Lengths count whole sectors of the data slices.
   uint64_t get_length_bytes() const { return end_offset_ - offsets_.front(); }
@@ -141,6 +142,7 @@ class Journal {
   absl::btree_map<uint64_t, IncompleteBatch> incomplete_batches_;  // Acknowledged.
   mutable uint64_t improvable_end_sequence_ = 0;
   mutable TimePoint next_improvement_scan_time_;
+  TimePoint last_quorum_time_ = TimePoint::min();
   Duration mean_quorum_latency_ = 5ms;
   Duration backlog_latency_{};  // The lower of the last two sampled latencies.
   Duration sampled_latency_{};

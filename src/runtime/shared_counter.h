@@ -20,6 +20,7 @@ class SharedCounter {
   void raise_to(uint64_t value);
   // What preceded the call of raise_to that reached value is visible afterwards.
   Task<> wait_until_reached(uint64_t value);
+  bool has_reached(uint64_t value) const { return value_ >= value; }
 
  private:
   // Returns false if the counter has reached value.

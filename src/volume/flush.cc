@@ -9,6 +9,9 @@ namespace strew {
 namespace {
 
 constexpr uint64_t kMaxCarriedRecordBlocks = 64;
+// Larger requests would keep a RequestWindow near its initial size.
+constexpr uint64_t kBlocksPerCarryPermit = 8;
+constexpr size_t kMaxPermitsPerCarriedPiece = 32;
 // More do not shorten a snapshot, and delay client requests (journal/design/snapshots.md).
 constexpr size_t kMaxConcurrentCopiedChunks = 2;
 
@@ -85,16 +88,29 @@ Task<Result<>> flush_chunk(Volume& volume, FlushSelection selection, std::option
   co_return {};
 }
 
-// Returns the records that append the memtable's blocks from before target_sequence again.
-std::vector<Record> build_carried_records(const Volume& volume, uint64_t target_sequence, const BlockSet& pending) {
+// Returns the addresses of the first max_count blocks from first_block on that are from before target_sequence.
+std::vector<uint64_t> list_due_blocks(const Volume& volume, uint64_t target_sequence, uint64_t first_block,
+                                      size_t max_count) {
+  const Memtable& memtable = volume.get_state().get_memtable();
+  std::vector<uint64_t> addresses;
+  for (auto entry = memtable.lower_bound(first_block); entry != memtable.end() && addresses.size() < max_count;
+       ++entry) {
+    if (entry->second.sequence < target_sequence) addresses.push_back(entry->first);
+  }
+  return addresses;
+}
+
+// Returns the records that append these blocks of the memtable again. Requires ascending addresses.
+std::vector<Record> build_carried_records(const Volume& volume, std::span<const uint64_t> addresses,
+                                          const BlockSet& pending) {
   std::vector<std::pair<BlockRange, BufferChain>> runs;
-  for (const auto& [address, entry] : volume.get_state().get_memtable()) {
-    if (entry.sequence >= target_sequence || pending.overlaps({address, address + 1})) continue;
+  for (const uint64_t address : addresses) {
+    if (pending.overlaps({address, address + 1})) continue;
     if (runs.empty() || runs.back().first.end != address || runs.back().first.get_count() == kMaxCarriedRecordBlocks) {
       runs.emplace_back(BlockRange{address, address}, BufferChain());
     }
     ++runs.back().first.end;
-    runs.back().second.push_back(entry.data);
+    runs.back().second.push_back(volume.get_state().get_memtable().at(address).data);
   }
   std::vector<Record> records;
   for (const auto& [blocks, data] : runs) {
@@ -117,6 +133,12 @@ Task<Result<>> wait_for_submitted_records(Volume& volume) {
   CO_RETURN_IF_ERROR(co_await journal.wait_until_acknowledged(journal.get_last_sequence()));
   volume.get_bookkeeping().update_memtable_sequence();
   co_return {};
+}
+
+Task<> complete_carry_permits(Volume& volume, uint64_t sequence, std::vector<RequestWindow::Permit> permits) {
+  const TimePoint submit_time = volume.get_runtime().now();
+  if (!co_await volume.get_context().journal.wait_until_acknowledged(sequence)) co_return;
+  for (RequestWindow::Permit& permit : permits) permit.complete(submit_time, volume.get_runtime().now());
 }
 
 }  // namespace
@@ -185,10 +207,39 @@ Task<Result<>> copy_memtable(Volume& volume, ExtentObserver on_written) {
 }
 
 Task<Result<>> carry_memtable_forward(Volume& volume, uint64_t target_sequence) {
-  CO_RETURN_IF_ERROR(volume.submit_rewrite(VolumeLayer::kMemtable, [&](const BlockSet& pending) {
-    return build_carried_records(volume, target_sequence, pending);
-  }));
-  co_return co_await wait_for_submitted_records(volume);
+  VolumeContext& context = volume.get_context();
+  RequestWindow& window = context.journal_budget.get_carry_window();
+  TaskScope pieces(volume.get_runtime());
+  for (uint64_t next_block = 0; !context.journal.get_lanes().get_fenced_event().is_set();) {
+    const std::vector<uint64_t> due =
+        list_due_blocks(volume, target_sequence, next_block, kMaxPermitsPerCarriedPiece * kBlocksPerCarryPermit);
+    if (due.empty()) break;
+    const uint64_t permit_blocks = std::min(due.size(), kBlocksPerCarryPermit);
+    std::vector<RequestWindow::Permit> permits;
+    permits.push_back(
+        co_await window.acquire(std::to_underlying(volume.get_id()), permit_blocks * kBlockBytes, Duration::max()));
+    while (permits.size() * permit_blocks < due.size()) {
+      RequestWindow::Permit permit = window.try_acquire(permit_blocks * kBlockBytes);
+      if (!permit) break;
+      permits.push_back(std::move(permit));
+    }
+    // The memtable may have changed during the wait.
+    const std::vector<uint64_t> piece =
+        list_due_blocks(volume, target_sequence, due.front(), permits.size() * permit_blocks);
+    if (piece.empty()) break;
+    next_block = piece.back() + 1;
+    const auto build_records = [&](const BlockSet& pending) { return build_carried_records(volume, piece, pending); };
+    CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> sequence,
+                        volume.submit_rewrite(VolumeLayer::kMemtable, build_records));
+    if (sequence) pieces.spawn(complete_carry_permits(volume, *sequence, std::move(permits)));
+  }
+  co_await pieces.join();
+  CO_RETURN_IF_ERROR(co_await wait_for_submitted_records(volume));
+  // Either may have ended the loop early: the memtable of a closed volume is freed.
+  if (volume.get_phase() == Volume::Phase::kClosed || context.journal.get_lanes().get_fenced_event().is_set()) {
+    co_return make_error(ErrorCode::kSessionEnded, "volume {} was closed or taken over", volume.get_id());
+  }
+  co_return {};
 }
 
 }  // namespace strew

@@ -15,7 +15,7 @@ using ExtentObserver = absl::FunctionRef<void(std::span<const Extent>)>;
 // if it is overwritten meanwhile.
 Task<Result<>> copy_memtable(Volume& volume, ExtentObserver on_written);
 
-// Appends the blocks of the batches below the target to the journal again.
+// Appends the blocks of the batches below the target to the journal again, at the pace of the carry window.
 Task<Result<>> carry_memtable_forward(Volume& volume, uint64_t target_sequence);
 
 }  // namespace strew

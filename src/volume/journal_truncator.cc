@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kMaxConcurrentVolumes = 256;
 constexpr size_t kMaxConcurrentIdleVolumes = 64;
-constexpr uint64_t kEncodedExtentBytes = 16 * kDataFragmentCount;  // Each slice has a copy.
 // Carrying an extent forward takes about as much processor time as carrying this many bytes of blocks.
 constexpr uint64_t kExtentCostBytes = 128;
 constexpr Duration kMinInterval = 2ms;
@@ -36,8 +35,7 @@ void JournalTruncator::update_budget() {
   // limit, so the limit grows by twice those memtables, with their headers and padding.
   uint64_t adopted_bytes = 0;
   for (const auto& [id, volume] : volumes_) {
-    if (volume->get_phase() == Volume::Phase::kRecovered && volume->get_needed_sequence() != kRecoveredSequence)
-      adopted_bytes += get_appended_memtable_bytes(*volume);
+    if (volume->get_phase() == Volume::Phase::kRecovered) adopted_bytes += get_appended_memtable_bytes(*volume);
   }
   context_.journal_budget.update_limits(
       {.disk_capacity_bytes = context_.journal.get_lanes().get_min_disk_capacity(),
@@ -46,6 +44,7 @@ void JournalTruncator::update_budget() {
        // The roots of the volumes cannot be flushed.
        .min_length_bytes = context_.settings.journal.max_batch_bytes + volumes_.size() * kBlockBytes,
        .max_length_bytes = context_.journal.get_length_limit() + adopted_bytes / 2 * 5,
+       .truncation = context_.journal.get_lanes().get_truncation(),
        // More would wait in the journal, whose order is not fair among volumes.
        .max_window_bytes =
            context_.settings.journal.max_batches_in_flight * context_.settings.journal.max_batch_bytes});
@@ -61,7 +60,7 @@ uint64_t JournalTruncator::truncate() {
   if (watermark > context_.journal.get_lanes().get_truncation()) {
     context_.journal.truncate(watermark);
     // Thousands of writes may be waiting, and each would only find the journal still full.
-    if (context_.journal.get_length_bytes() < context_.journal_budget.get_length_limit())
+    if (context_.journal.get_length_bytes() < context_.journal_budget.get_admission_limit())
       context_.journal_truncated.notify_all();
   }
   return memtable_bytes;
@@ -123,14 +122,14 @@ Task<> JournalTruncator::advance_volume(std::shared_ptr<Volume> volume, Target t
     }
   }
   if (state.get_index_sequence() < target.sequence) {
-    const uint64_t change_bytes = state.get_index_changes().extent_count * kEncodedExtentBytes;
+    const uint64_t change_bytes = estimate_carried_change_bytes(*volume);
     const uint64_t cost_bytes = state.get_index_changes().extent_count * kExtentCostBytes;
     const bool should_write = can_write_chunks() && (cost_bytes > (is_idle ? 0 : kMaxCarryCostBytes) ||
                                                      !reserve_carry(change_bytes, target.sequence));
     const bool has_write_failed = should_write && !co_await write_checkpoint(*volume);
     if (!should_write || (has_write_failed && target.must_advance)) {
       const Semaphore::Permit permit = co_await reserve_carry_slots(cost_bytes);
-      (void)co_await carry_index_forward(*volume);
+      (void)co_await carry_index_within_window(*volume);
     }
     has_failed = has_failed || has_write_failed;
   }
@@ -149,8 +148,7 @@ Task<> JournalTruncator::run() {
     const TimePoint now = context_.services.runtime.now();
     for (const auto& [id, volume] : volumes_) {
       // The adoption itself carries a recovered volume forward.
-      const bool is_due_for_adoption = volume->get_needed_sequence() == kRecoveredSequence;
-      if (is_due_for_adoption || busy_volumes_.contains(id)) continue;
+      if (volume->is_appending_recovered_content() || busy_volumes_.contains(id)) continue;
       if (volume->get_needed_sequence() < target.sequence) {
         due.push_back(volume);
       } else if (idle.size() < kMaxConcurrentIdleVolumes && !volume->get_state().get_memtable().empty() &&

@@ -42,7 +42,7 @@ void Volume::set_phase(Phase phase) {
 }
 
 void Volume::install_state(VolumeState state) {
-  STREW_CHECK(!has_submitted_);
+  STREW_CHECK(first_submitted_sequence_ == kNoSequence);
   state_ = std::move(state);
 }
 
@@ -107,11 +107,12 @@ Task<Result<>> Volume::wait_until_writable(TimePoint deadline) {
 
 Result<uint64_t> Volume::append_record(Record record, std::shared_ptr<const void> pin, const BlockSet* excluded) {
   if (phase_ == Phase::kClosed) return make_error(ErrorCode::kSessionEnded, "volume {} was closed", id_);
-  has_submitted_ = true;
   record.volume = id_;
   record.epoch = epoch_;
   state_.add_pending(record, std::move(pin), excluded);
-  return context_->journal.append(std::move(record));
+  const uint64_t sequence = context_->journal.append(std::move(record));
+  first_submitted_sequence_ = std::min(first_submitted_sequence_, sequence);
+  return sequence;
 }
 
 Result<uint64_t> Volume::submit(Record record, std::shared_ptr<const void> pin) {
@@ -188,7 +189,10 @@ void Volume::delete_chunks(std::span<const ChunkId> ids, bool is_scanned) {
 }
 
 uint64_t Volume::get_needed_sequence() const {
-  if (!has_submitted_) return kNoSequence;
+  return std::max(first_submitted_sequence_, get_oldest_content_sequence());
+}
+
+uint64_t Volume::get_oldest_content_sequence() const {
   if (is_memtable_deferred_) return state_.get_index_sequence();
   return std::min(state_.get_memtable_sequence(), state_.get_index_sequence());
 }

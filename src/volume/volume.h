@@ -175,6 +175,11 @@ class Volume {
   void delete_chunks(std::span<const ChunkId> ids, bool is_scanned = false);
   // No batch below this is needed by the volume.
   uint64_t get_needed_sequence() const;
+  // True from the first record of an adoption on, while the index, or a memtable that is not deferred, has content that
+  // only the former journal stores.
+  bool is_appending_recovered_content() const {
+    return first_submitted_sequence_ != kNoSequence && get_oldest_content_sequence() == kRecoveredSequence;
+  }
 
   Task<Result<UncommittedChunk>> write_chunk(BufferChain data, wire::TrafficClass traffic_class,
                                              TimePoint deadline = kNoDeadline);
@@ -204,6 +209,7 @@ class Volume {
  private:
   // Returns the record's batch. It must not change a block in excluded.
   Result<uint64_t> append_record(Record record, std::shared_ptr<const void> pin, const BlockSet* excluded);
+  uint64_t get_oldest_content_sequence() const;
   void drop_expired_pins();
 
   std::shared_ptr<VolumeContext> context_;
@@ -225,7 +231,7 @@ class Volume {
   Semaphore base_lock_{1};
   size_t write_count_ = 0;
   TimePoint last_write_time_ = get_runtime().now();
-  bool has_submitted_ = false;
+  uint64_t first_submitted_sequence_ = kNoSequence;
   bool is_memtable_deferred_ = false;
   bool has_unread_runs_ = false;
   bool has_unchecked_chunks_ = true;

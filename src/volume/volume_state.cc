@@ -149,6 +149,7 @@ std::vector<ChunkId> VolumeState::apply_root(wire::VolumeRoot root, uint64_t seq
   for (const Chunk& chunk : list_root_chunks(root_)) {
     if (!std::ranges::binary_search(kept, chunk.id, {}, &Chunk::id)) unreferenced.push_back(chunk.id);
   }
+  root_bytes_ = root.ByteSizeLong();
   root_ = std::move(root);
   index_sequence_ = std::min(index_sequence_, sequence);
   return unreferenced;

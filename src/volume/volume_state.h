@@ -54,6 +54,7 @@ class VolumeState {
   void set_root(wire::VolumeRoot root) {
     undecided_ = UndecidedBlocks(root);
     applied_writes_ = AppliedWrites(root);
+    root_bytes_ = root.ByteSizeLong();
     root_ = std::move(root);
   }
   // Applies a record of a recovered journal, also a lost or undecided one, after the checkpoint has been loaded.
@@ -90,6 +91,7 @@ class VolumeState {
   VolumeIndex& get_index() { return index_; }
   const VolumeIndex& get_index() const { return index_; }
   const wire::VolumeRoot& get_root() const { return root_; }
+  uint64_t get_root_bytes() const { return root_bytes_; }
   UndecidedBlocks& get_undecided() { return undecided_; }
   const UndecidedBlocks& get_undecided() const { return undecided_; }
 
@@ -136,6 +138,7 @@ class VolumeState {
   uint64_t new_block_count_ = 0;  // The memtable entries with is_new.
   VolumeIndex index_;
   wire::VolumeRoot root_;
+  uint64_t root_bytes_ = 0;       // Its encoded size.
   UndecidedBlocks undecided_;     // Those of root_ may be outdated.
   AppliedWrites applied_writes_;  // Likewise.
   IndexChanges index_changes_;

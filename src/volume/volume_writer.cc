@@ -45,7 +45,7 @@ Result<> check_admission(VolumeContext& context, WriteKind kind) {
   }
   const Result<> writable = is_trim ? Result<>() : context.services.chunks.check_writable(traffic_class);
   if (has_error(writable, ErrorCode::kNoSpace)) return writable;
-  if (journal.get_length_bytes() < context.journal_budget.get_length_limit() * (is_trim ? 2 : 1)) return {};
+  if (journal.get_length_bytes() < context.journal_budget.get_admission_limit() * (is_trim ? 2 : 1)) return {};
   // The budget may have fallen faster than flushes could follow.
   if (is_trim && journal.get_length_bytes() < 2 * journal.get_length_limit()) {
     return context.services.chunks.check_writable(wire::TRAFFIC_GC);
@@ -56,7 +56,7 @@ Result<> check_admission(VolumeContext& context, WriteKind kind) {
 
 double get_journal_fill(const VolumeContext& context) {
   return static_cast<double>(context.journal.get_length_bytes()) /
-         static_cast<double>(context.journal_budget.get_length_limit());
+         static_cast<double>(context.journal_budget.get_admission_limit());
 }
 
 // Returns the back-pressure on a write of size_bytes. Trims have none.

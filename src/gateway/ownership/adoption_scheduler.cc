@@ -76,7 +76,11 @@ Task<Result<>> AdoptionScheduler::carry_memtable(Volume& volume) {
     unrecorded_bytes_ += size_bytes;
     unrecorded_sizes_[volume.get_id()] += size_bytes;
   }
-  co_return co_await carry_memtable_forward(volume, kNoSequence);
+  CO_RETURN_IF_ERROR(co_await carry_memtable_forward(volume, kNoSequence));
+  STREW_CHECK(volume.get_state().get_memtable_sequence() != kRecoveredSequence);
+  VolumeContext& context = volume.get_context();
+  context.journal_budget.record_adoption(context.journal.get_last_sequence(), size_bytes);
+  co_return {};
 }
 
 }  // namespace strew

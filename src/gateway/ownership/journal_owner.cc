@@ -13,6 +13,7 @@ namespace {
 
 constexpr Duration kMinHeartbeatInterval = 25ms;
 constexpr Duration kHeartbeatTimeout = 1s;
+constexpr Duration kMinProgressPeriod = 1s;
 constexpr Duration kCatalogInterval = 500ms;
 constexpr Duration kRetryDelay = 100ms;
 constexpr size_t kMaxUsagesPerHeartbeat = 1024;
@@ -231,7 +232,9 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
     request.add_journal_disks(std::to_underlying(disk));
     request.add_journal_disk_start_ids(start_id);
   }
-  request.set_is_writable(is_writable());
+  // Late members count as unhealthy, but the leader must not replace a gateway whose batches reach their quorums.
+  const Duration progress_period = std::max(kMinProgressPeriod, services_.controller.get_poll_interval());
+  request.set_is_writable(is_writable() || services_.runtime.now() - progress_period < journal.get_last_quorum_time());
   request.set_is_full(has_error(services_.chunks.check_writable(wire::TRAFFIC_CLIENT), ErrorCode::kNoSpace));
   const size_t reachable_count = std::ranges::count_if(lanes.get_active()->members, &Lane::Member::is_reachable);
   request.set_unusable_machine_count(kFragmentCount - reachable_count);

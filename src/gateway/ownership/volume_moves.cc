@@ -125,7 +125,7 @@ Task<Result<wire::VolumeRecord>> adopt_volume(Volume& volume, const wire::Volume
   const ScopeExit finish([&] { scheduler.finish_adoption(volume); });
   if (has_records) {
     // The index goes first, because the first record starts the sweep that may free the memtable's space.
-    CO_RETURN_IF_ERROR(co_await carry_index_forward(volume));
+    CO_RETURN_IF_ERROR(co_await carry_index_within_window(volume));
     CO_RETURN_IF_ERROR(co_await scheduler.carry_memtable(volume));
   }
   const JournalId journal = context.journal.get_id();

@@ -282,7 +282,8 @@ Task<Result<std::vector<Result<Buffer>>>> LaneLog::read(std::vector<SliceLocatio
       co_return;
     }
     for (const size_t index : indexes) {
-      slices[index] = extract_stream_bytes(start, *sectors, locations[index].stream_offset, locations[index].size_bytes);
+      slices[index] =
+          extract_stream_bytes(start, *sectors, locations[index].stream_offset, locations[index].size_bytes);
     }
   };
   TaskScope reads(io_.get_runtime());

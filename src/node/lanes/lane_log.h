@@ -63,6 +63,7 @@ class LaneLog {
   // full.
   Task<Result<>> flush(uint64_t ticket);
   Task<Result<>> flush();
+  bool is_finished(uint64_t ticket) const { return finished_ticket_.has_reached(ticket); }
   // A corrupt slice returns kCorrupt in its element. The segments must not be deleted meanwhile.
   Task<Result<std::vector<Result<Buffer>>>> read(std::vector<SliceLocation> locations,
                                                  wire::TrafficClass traffic_class);

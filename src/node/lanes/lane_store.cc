@@ -212,9 +212,17 @@ Task<Result<>> LaneStore::append(const wire::AppendSliceRequest& request, Buffer
 // Returns the log's ticket, which is 0 if the slice need not be written.
 Result<uint64_t> LaneStore::enqueue_slice(const wire::AppendSliceRequest& request, Buffer slice) {
   const MutexLock lock(mutex_);
-  ASSIGN_OR_RETURN(const Lane* lane, admit_to_lane(request.target(), request.truncation(), request.is_spare()));
+  ASSIGN_OR_RETURN(Lane * lane, admit_to_lane(request.target(), request.truncation(), request.is_spare()));
   if (request.sequence() < lane->record.truncation || lane->slices.contains(request.sequence())) return 0;
-  return log_.enqueue({lane->record.lane, request.sequence()}, std::move(slice));
+  std::vector<QueuedSlice>& queued = lane->queued_slices;
+  std::erase_if(queued, [&](const QueuedSlice& entry) { return log_.is_finished(entry.ticket); });
+  // A resent slice waits for its first copy. Otherwise resends would lengthen the queue that has caused them.
+  if (const auto first = std::ranges::find(queued, request.sequence(), &QueuedSlice::sequence); first != queued.end()) {
+    io_.get_runtime().count_event("lanes.resent_slice_joined");
+    return first->ticket;
+  }
+  queued.push_back({request.sequence(), log_.enqueue({lane->record.lane, request.sequence()}, std::move(slice))});
+  return queued.back().ticket;
 }
 
 // Precondition: the lane has admitted a request.

@@ -52,9 +52,15 @@ class LaneStore {
   bool is_truncated(LaneId lane, uint64_t sequence) const;
 
  private:
+  struct QueuedSlice {
+    uint64_t sequence = 0;
+    uint64_t ticket = 0;  // Of the log.
+  };
+
   struct Lane {
     LaneRecord record;
     absl::btree_map<uint64_t, SliceLocation> slices;  // The durable ones at or above the truncation, by sequence.
+    std::vector<QueuedSlice> queued_slices;           // The next append removes those that the log has finished.
     JournalId journal{};
     TimePoint renewal_time = TimePoint::min();
     std::optional<uint64_t> first_sequence_since_open;

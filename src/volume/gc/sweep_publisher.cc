@@ -60,7 +60,7 @@ bool SweepPublisher::is_scan_due(Volume& volume) const {
   // the end of the former journal is recorded, and without tentative records the volume's content is final from then
   // on.
   const bool is_being_adopted = volume.get_phase() == Volume::Phase::kRecovered && !volume.has_tentative_records() &&
-                                volume.get_needed_sequence() == kRecoveredSequence;
+                                volume.is_appending_recovered_content();
   if (volume.get_phase() != Volume::Phase::kServing && !is_being_adopted) return false;
   const auto entry = publications_.find(volume.get_id());
   if (entry == publications_.end() || entry->second.epoch != volume.get_epoch()) return true;

@@ -12,6 +12,8 @@ namespace strew {
 namespace {
 
 constexpr size_t kExtentsPerRecord = 1024;
+constexpr uint64_t kEncodedExtentBytes = 16;
+constexpr uint64_t kRecordHeaderBytes = 24;
 constexpr size_t kMaxShortRunCount = 16;
 // A capture copies this many index changes at one instant, and waits for the rewrite of this many runs.
 constexpr uint64_t kMaxCapturedExtents = 1024;
@@ -183,6 +185,22 @@ Task<Result<>> carry_index_forward(Volume& volume) {
   volume.get_runtime().count_event("checkpoint.carried");
   volume.get_runtime().count_event("checkpoint.bytes_carried", root.ByteSizeLong());
   co_return {};
+}
+
+Task<Result<>> carry_index_within_window(Volume& volume) {
+  // It records no measurement, because one that exceeds the window would pause all carry-forwards.
+  const RequestWindow::Permit permit = co_await volume.get_context().journal_budget.get_carry_window().acquire(
+      std::to_underlying(volume.get_id()), estimate_carried_change_bytes(volume) + estimate_carried_root_bytes(volume),
+      Duration::max());
+  co_return co_await carry_index_forward(volume);
+}
+
+uint64_t estimate_carried_change_bytes(const Volume& volume) {
+  return volume.get_state().get_index_changes().extent_count * kEncodedExtentBytes * kDataFragmentCount;
+}
+
+uint64_t estimate_carried_root_bytes(const Volume& volume) {
+  return (kRecordHeaderBytes + volume.get_state().get_root_bytes()) * kDataFragmentCount;
 }
 
 Task<Result<>> merge_overlay(Volume& volume) {

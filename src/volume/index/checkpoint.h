@@ -24,6 +24,11 @@ Task<Result<>> rewrite_checkpoint(Volume& volume);
 
 // Appends the root and the index changes to the journal again.
 Task<Result<>> carry_index_forward(Volume& volume);
+// The same for background work, which waits for the carry window first.
+Task<Result<>> carry_index_within_window(Volume& volume);
+// Estimate what the index changes and the root each add to the journal's length. Each slice has a copy of them.
+uint64_t estimate_carried_change_bytes(const Volume& volume);
+uint64_t estimate_carried_root_bytes(const Volume& volume);
 
 // Merges the overlay into a new base. Checkpoints go on meanwhile. It must not run concurrently with
 // VolumeIndex::resolve_changes or with itself.

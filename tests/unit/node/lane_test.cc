@@ -85,6 +85,23 @@ TEST_F(LaneTest, ConcurrentAppendsOfSeveralLanesShareDeviceWrites) {
   EXPECT_EQ(recover_lane(2).value().slices.size(), 20);
 }
 
+TEST_F(LaneTest, SliceThatIsResentWhileItIsQueuedIsWrittenOnce) {
+  constexpr uint64_t kSliceBytes = 32 * kKiB;
+  disk.set_faults({.extra_latency = 100ms});
+  uint64_t data_bytes = 0;
+  disk.set_write_observer([&](uint64_t offset, const Buffer& data) {
+    if (offset >= areas.data.first_sector * kSectorBytes) data_bytes += data.size();
+  });
+  for (int copy = 0; copy < 4; ++copy) {
+    client_process.spawn(send_append(1, 5, kSliceBytes, 0));
+    simulator.run_for(10ms);
+  }
+  EXPECT_TRUE(append_slice(1, 5, kSliceBytes));
+  disk.set_write_observer(nullptr);
+  EXPECT_GT(data_bytes, kSliceBytes);
+  EXPECT_LT(data_bytes, 2 * kSliceBytes);
+}
+
 TEST_F(LaneTest, CorruptSliceIsFoundWithoutARecoveryAndShownToTheOwner) {
   ASSERT_TRUE(append_slice(1, 5));
   const auto renew_lease = [&](uint64_t lane) {
