@@ -99,7 +99,11 @@ TrafficScheduler::Activity TrafficScheduler::get_activity() const {
 }
 
 void TrafficScheduler::enqueue(Request& request) {
-  if (in_flight_bytes_ == 0 && !was_last_piece_partial_) estimator_.resume_sample(executor_.now());
+  if (in_flight_bytes_ == 0) {
+    const TimePoint now = executor_.now();
+    if (!was_last_piece_partial_) estimator_.resume_sample(now);
+    estimator_.begin_slow_start_if_idle(now);
+  }
   IntrusiveList<Request>& queue = queues_[std::to_underlying(request.transfer.priority)];
   auto position = queue.end();
   // A transfer that is in progress is near the front, and a new one belongs at the back.
@@ -129,7 +133,7 @@ void TrafficScheduler::dispatch() {
     }
     const size_t size = get_piece_size(*request);
     if (in_flight_bytes_ + size > estimator_.get_window_bytes()) {
-      estimator_.record_full_window();
+      estimator_.record_full_window(now);
       return;
     }
     // Large client transfers are not paced. While one waits, the weights alone divide the window.
@@ -195,7 +199,7 @@ void TrafficScheduler::grant(Request& request, size_t size, TimePoint start_time
   }
   charge_class(request.transfer.priority, size);
   was_last_piece_partial_ = size < request.max_bytes;
-  if (was_last_piece_partial_) estimator_.record_full_window();
+  if (was_last_piece_partial_) estimator_.record_full_window(start_time);
   in_flight_bytes_ += size;
   request.transfer.flow->in_flight_bytes += size;
   request.permit.scheduler_ = this;

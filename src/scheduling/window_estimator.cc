@@ -56,6 +56,12 @@ void WindowEstimator::resume_sample(TimePoint now) {
   floor_bytes_ = 0;
 }
 
+void WindowEstimator::begin_slow_start_if_idle(TimePoint now) {
+  if (!settings_.slow_start_idle_time || now - last_full_time_ < *settings_.slow_start_idle_time) return;
+  slow_start_limit_bytes_ = std::max(slow_start_limit_bytes_, std::exchange(window_bytes_, get_min_estimate_bytes()));
+  start_sample(now);
+}
+
 void WindowEstimator::start_probe(TimePoint now) {
   last_probe_time_ = now;
   start_sample(now);
@@ -88,6 +94,10 @@ void WindowEstimator::record_piece(TimePoint now, Operation operation, size_t si
   sample_.total_thread_delay += thread_delay;
   sample_.min_latency = std::min(sample_.min_latency, latency);
   if (has_base_latency) sample_.total_base_latency += std::ranges::min(history);
+  if (window_bytes_ < slow_start_limit_bytes_ && last_full_time_ >= now - latency && has_base_latency &&
+      latency - std::ranges::min(history) <= settings_.target_delay + thread_delay) {
+    window_bytes_ = std::min(window_bytes_ + static_cast<double>(size), slow_start_limit_bytes_);
+  }
   if (is_sample_complete()) finish_sample(now);
 }
 
@@ -151,6 +161,7 @@ void WindowEstimator::finish_sample(TimePoint now) {
                            .mean_latency = base_latency + queue_delay,
                            .may_activate = has_min_window && queue_delay < settings_.max_jitter});
     floor_bytes_ = compute_floor_bytes(rate, base_latency);
+    slow_start_limit_bytes_ = 0;
     queued_fraction_ = to_seconds(settings_.target_delay) / target_seconds;
   }
   if (sample_.was_window_full || is_oversized) {

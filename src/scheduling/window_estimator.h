@@ -9,13 +9,15 @@
 // A piece also waits for busy threads at both ends, which is no queue in the resource. So while the fastest pieces meet
 // no queue, the window also covers that wait.
 //
-// A window that recent work has not confirmed shrinks, because the next burst may meet a slower resource.
+// A window that recent work has not confirmed shrinks, because the next burst may meet a slower resource. With
+// slow_start_idle_time it restarts from its minimum, and doubles per round trip while its pieces meet no long queue.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <utility>
 
 #include "base/units.h"
@@ -44,6 +46,8 @@ struct WindowSettings {
   Duration min_covered_thread_delay{};
   size_t max_window_bytes = 64 * kMiB;
   Duration probe_interval = 2s;
+  // A window that has limited no work for this long has a slow start.
+  std::optional<Duration> slow_start_idle_time;
   double paced_utilization = 0;  // Of the RatePacer.
 };
 
@@ -68,7 +72,12 @@ class WindowEstimator {
   // Called when scheduled work starts on a resource that had none. A sample covers only busy time, so it can span
   // bursts that are each too short for one.
   void resume_sample(TimePoint now);
-  void record_full_window() { sample_.was_window_full = true; }
+  // Requires that no piece is in flight.
+  void begin_slow_start_if_idle(TimePoint now);
+  void record_full_window(TimePoint now) {
+    sample_.was_window_full = true;
+    last_full_time_ = now;
+  }
   void record_client_bytes(size_t size) {
     sample_.client_bytes += size;
     pacer_.record_client_bytes(size);
@@ -113,6 +122,8 @@ class WindowEstimator {
   JitterAllowance jitter_{settings_.target_delay};
   RatePacer pacer_{settings_.paced_utilization};
   double window_bytes_;
+  double slow_start_limit_bytes_ = 0;  // The window before the slow start, or 0 after it.
+  TimePoint last_full_time_{};
   size_t floor_bytes_ = 0;
   size_t piece_floor_bytes_ = 0;
   double queued_fraction_ = 1;

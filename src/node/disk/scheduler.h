@@ -18,7 +18,10 @@ namespace strew {
 struct DiskSchedulerSettings {
   // A journal append can wait for two writes in turn, each behind the whole window. With one piece in flight, the
   // disks of a journal lane would be the last to finish a rebuild.
-  WindowSettings window{.target_delay = 700us, .min_piece_bytes = 12 * kKiB, .max_thread_delay_bytes = 192 * kKiB};
+  WindowSettings window{.target_delay = 700us,
+                        .min_piece_bytes = 12 * kKiB,
+                        .max_thread_delay_bytes = 192 * kKiB,
+                        .slow_start_idle_time = 1s};
   // Pieces are at least this large once the disk has had no journal append for journal_idle_time. On a slow disk that
   // halves the operations of a Clay repair.
   size_t piece_bytes_without_journal = 36 * kKiB;

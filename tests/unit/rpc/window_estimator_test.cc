@@ -18,7 +18,7 @@ double measure_thread_delay_bytes(double bytes_per_second, Duration thread_delay
   TimePoint now;
   for (int index = 0; index < 500'000; ++index) {
     now += std::chrono::duration_cast<Duration>(kPieceBytes / bytes_per_second * 1s);
-    estimator.record_full_window();
+    estimator.record_full_window(now);
     const Duration latency = kUnqueuedLatency + (index % 2) * 2 * thread_delay;
     estimator.record_piece(now, Operation::kRead, kPieceBytes, latency, thread_delay, /*is_probe=*/index == 0);
   }

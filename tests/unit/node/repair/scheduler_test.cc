@@ -149,6 +149,32 @@ TEST_F(SchedulerTest, WindowFromBeforeAnIdleMinuteIsNotReused) {
   EXPECT_LT(measure_max_client_latency_ms(10), 2.5);
 }
 
+TEST_F(SchedulerTest, FirstBurstAfterAnIdleSecondMeetsASlowerDeviceWithASmallWindow) {
+  model_device.bandwidth = 80 * kDiskRate;
+  start_load(wire::TRAFFIC_FLUSH, kFragmentBytes, 8);
+  simulator.run_for(100ms);
+  load.cancel_all();
+  model_device.bandwidth = kDiskRate;
+  // Work that does not fill the window does not confirm it.
+  measure_max_client_latency_ms(30);
+  ASSERT_TRUE(process.run(disk_scheduler.read(0, buffer.slice(0, kBlockBytes), wire::TRAFFIC_SCRUB)));
+  measure_max_client_latency_ms(30);
+  start_load(wire::TRAFFIC_REPAIR_1_LOST, kFragmentBytes, 8);
+  EXPECT_LT(measure_max_client_latency_ms(10), 2.5);
+}
+
+TEST_F(SchedulerTest, SlowStartRestoresTheWindowOfAFastDeviceWithinAFewRoundTrips) {
+  model_device.bandwidth = 80 * kDiskRate;
+  start_load(wire::TRAFFIC_FLUSH, kFragmentBytes, 8);
+  simulator.run_for(100ms);
+  const size_t window_bytes = disk_scheduler.get_activity().window_bytes;
+  load.cancel_all();
+  simulator.run_for(2s);
+  start_load(wire::TRAFFIC_FLUSH, kFragmentBytes, 8);
+  simulator.run_for(2ms);
+  EXPECT_GE(disk_scheduler.get_activity().window_bytes, 0.9 * window_bytes);
+}
+
 TEST_F(SchedulerTest, PiecesAreLargeWhereJournalAppendsTakeAsLongAsThey) {
   model_device.bandwidth = 80 * kDiskRate;
   model_device.latency = 3ms;
@@ -169,7 +195,7 @@ TEST(WindowEstimatorTest, WindowCoversBusyThreadsOnlyWhileSomePiecesMeetNoQueue)
     for (int count = 0; count < 5000; ++count) {
       const size_t size_bytes = estimator.get_piece_bytes();
       now += Duration(size_bytes * 5 / 2);
-      estimator.record_full_window();
+      estimator.record_full_window(now);
       estimator.record_piece(now, Operation::kRead, size_bytes, count % 8 == 0 ? min_latency : 8ms, 6ms, false);
     }
     return static_cast<double>(estimator.get_window_bytes()) / 400e3;
