@@ -6,7 +6,7 @@ build_packages=(
   ccache clang-19 cmake lld-19 ninja-build pkg-config protobuf-compiler
   libabsl-dev libboost1.81-dev libcli11-dev libcpp-httplib-dev libcurl4-openssl-dev libgcrypt20-dev libgmock-dev
   libgtest-dev libipsec-mb-dev libisal-dev libmimalloc-dev libnbd-dev libprotobuf-dev librapidcheck-dev libspdlog-dev
-  libssl-dev libsystemd-dev libtomlplusplus-dev liburing-dev nlohmann-json3-dev prometheus-cpp-dev
+  libssl-dev libsystemd-dev libtomlplusplus-dev liburing-dev libzstd-dev nlohmann-json3-dev prometheus-cpp-dev
   dpkg-dev etcd-server file libnbd-bin python3
 )
 test_packages=(

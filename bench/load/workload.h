@@ -1,6 +1,7 @@
 // What to request and when: sizes, addresses, and open-loop arrival times. It does no I/O.
 #pragma once
 
+#include <algorithm>
 #include <queue>
 #include <random>
 #include <vector>
@@ -58,7 +59,12 @@ class ArrivalSchedule {
   void advance();
 
  private:
-  Duration draw_interval(double rate) { return to_duration(std::exponential_distribution(rate)(random_)); }
+  // The bound keeps the intervals of a tiny rate within the range of Duration.
+  static constexpr double kMaxIntervalSeconds = 1e8;
+
+  Duration draw_interval(double rate) {
+    return to_duration(std::min(std::exponential_distribution(rate)(random_), kMaxIntervalSeconds));
+  }
   void schedule_burst();
 
   std::vector<double> rates_;

@@ -25,8 +25,12 @@ a name that contradicts the content, and a raw file that ends within a sector ar
 **A regression** that a review found: the first version required the whole last sector of a compressed cluster, which only `qemu-img convert` writes, so it refused the images of backup jobs.
 Accepting any byte of that sector would trust the decoder to fail on QEMU's padding of zeros. So that one cluster is inflated from the bytes that exist.
 
-**What remains.** An unpadded file that is compressed with zstd is refused, and needs `qemu-img convert` first. A raw file has no length field, so one that is cut exactly at a sector cannot be recognized.
+**What remains.** A raw file has no length field, so one that is cut exactly at a sector cannot be recognized.
 
 **Tests.** `tests/system/test_image_files.py`, which cuts eight qcow2 layouts by one byte.
 
-**Found afterwards** by an independent model-run test, and open: these checks refuse two intact images that 0.3.0 imports. One is a zstd qcow2 that ends within a sector, since only deflate clusters are checked by decompression. The other is an overlay whose raw backing file ends within a sector. Each has a script in `tests/system/open_defects/`.
+**Found afterwards** by an independent model-run test: these checks refused two intact images that 0.3.0 imports.
+
+- A zstd qcow2 that ends within a sector, since only deflate clusters were checked by decompression. Now both kinds are. The layout `unpadded-zstd` failed before.
+- An overlay whose raw backing file ends within a sector. Accepting it if the overlay has the same rounded size was rejected: a raw file that is cut within its last sector looks the same.
+  So it is still refused. But the message advised importing the backing file alone, which omits the overlay's data. It now gives the command that pads the file, and a test follows it.

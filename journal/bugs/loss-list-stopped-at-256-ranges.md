@@ -20,3 +20,6 @@ If an owner's first audit is partial, it cannot keep the proven ranges of its pr
 **A gap** that a review found: a new owner whose audit was partial, because disks were silent, knew only the record's 256 ranges, and ended the list there. It now refuses the page while its ranges are fewer bytes than the record's `lost_bytes`.
 
 **Tests:** `ManyRangesTest`, `test_manual_restores_thousands_of_lost_ranges.py`.
+
+**A later find** of an independent model-run test: the command returned at the first volume whose ranges could not be listed, so all later volumes kept only 256, although their gateways answered.
+It now tries every list, and then fails with the first error. `test_loss_list_continues_after_a_failed_volume.py` shows it with a mock controller.

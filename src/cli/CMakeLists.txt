@@ -1,4 +1,4 @@
-pkg_check_modules(CLI_LIBRARIES REQUIRED IMPORTED_TARGET cpp-httplib libisal libnbd libsystemd prometheus-cpp-core tomlplusplus)
+pkg_check_modules(CLI_LIBRARIES REQUIRED IMPORTED_TARGET cpp-httplib libisal libnbd libsystemd libzstd prometheus-cpp-core tomlplusplus)
 strew_add_library(cli strew_node strew_vhost strew_controller strew_emulation absl::time
                   PkgConfig::CLI_LIBRARIES)
 

@@ -17,16 +17,22 @@ Result<Json> fetch_all_ranges(ApiClient& api, const std::string& volume_name, co
   }
 }
 
-// After an error, truncated_fields still names the lists that are incomplete.
+// Tries every list, and returns the first error. truncated_fields then names the lists that are still incomplete.
 Result<> complete_ranges(ApiClient& api, Json& losses) {
+  Result<> result;
   for (Json& loss : losses) {
-    while (!loss.value("truncated_fields", Json::array()).empty()) {
-      const std::string field_name = loss.at("truncated_fields").front();
-      ASSIGN_OR_RETURN(loss[field_name], fetch_all_ranges(api, get_text(loss, "volume"), field_name));
-      loss.at("truncated_fields").erase(0);
+    if (!loss.contains("truncated_fields")) continue;
+    for (const Json& field_name : std::exchange(loss["truncated_fields"], Json::array())) {
+      Result<Json> ranges = fetch_all_ranges(api, get_text(loss, "volume"), field_name);
+      if (ranges) {
+        loss[field_name.get<std::string>()] = std::move(*ranges);
+        continue;
+      }
+      loss["truncated_fields"].push_back(field_name);
+      if (result) result = std::unexpected(ranges.error());
     }
   }
-  return {};
+  return result;
 }
 
 }  // namespace

@@ -50,13 +50,14 @@ def test_each_qcow2_layout_is_imported_only_when_whole(cluster, tmp_path):
     raw_path.write_bytes(content)
     layouts = {"compressed": ["-c"], "version-2": ["-o", "compat=0.10"], "subclusters": ["-o", "extended_l2=on"],
                "small-clusters": ["-o", "cluster_size=512"], "external": ["-o", f"data_file={data_path}"],
-               "preallocated": ["-o", "preallocation=metadata"], "unpadded": [], "grown": []}
+               "preallocated": ["-o", "preallocation=metadata"], "unpadded": [], "grown": [],
+               "unpadded-zstd": ["-o", "compression_type=zstd"]}
     for name, options in layouts.items():
         run_tool("qemu-img", "convert", "-f", "raw", "-O", "qcow2", *options, raw_path, image_path)
         if name == "grown":  # That moves the L1 table to the end.
             run_tool("qemu-img", "resize", image_path, "+40G")
-        if name == "unpadded":  # Only `qemu-img convert` pads the last compressed cluster to a sector.
-            run_tool("qemu-img", "create", "-f", "qcow2", image_path, len(content))
+        if name.startswith("unpadded"):  # Only `qemu-img convert` pads the last compressed cluster to a sector.
+            run_tool("qemu-img", "create", "-f", "qcow2", *options, image_path, len(content))
             run_tool("qemu-io", "-c", f"write -c -s {raw_path} 0 {len(content)}", image_path)
             assert image_path.stat().st_size % 512 != 0
         cluster.run_command("volume", "import", name, image_path, "--format", "qcow2")
@@ -82,6 +83,11 @@ def test_format_is_not_guessed_against_the_evidence(cluster, tmp_path):
         cluster.run_command("volume", "import", name, tmp_path / name, "--format", "raw")
         content = (tmp_path / name).read_bytes()
         assert read_volume(cluster, name) == content + bytes(-len(content) % 512)
+    overlay_import = ("volume", "import", "overlay", tmp_path / "overlay.qcow2", "--format", "qcow2")
+    assert_refused(cluster, "pad it with `truncate --size %512`", *overlay_import)
+    run_tool("truncate", "--size", "%512", tmp_path / "cut.img")
+    cluster.run_command(*overlay_import)
+    assert read_volume(cluster, "overlay") == CONTENT[:1_000_000].ljust(2 * MIB, b"\0")
 
 
 def test_raw_file_with_a_writer_is_refused(cluster, tmp_path):

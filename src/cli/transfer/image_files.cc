@@ -82,7 +82,8 @@ Result<> check_qcow2_chain(const std::string& path) {
                    run_program({"qemu-img", "info", "--output=json", "--backing-chain", "-f", "qcow2", path}));
   for (const Json& image : Json::parse(text, nullptr, /*allow_exceptions=*/false)) {
     const std::string file_path = get_text(image, "filename");
-    if (get_text(image, "format") == "raw") RETURN_IF_ERROR(check_whole_sectors(file_path));
+    if (get_text(image, "format") == "raw")
+      RETURN_IF_ERROR(check_whole_sectors(file_path, "pad it with `truncate --size %512`"));
     if (get_text(image, "format") != "qcow2") continue;
     const std::string data_path = get_text(get_field(get_field(image, "format-specific"), "data"), "data-file");
     RETURN_IF_ERROR(check_qcow2_is_complete(file_path, data_path.empty() ? file_path : data_path));

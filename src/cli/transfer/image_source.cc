@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <fcntl.h>
 #include <isa-l/igzip_lib.h>
+#include <zstd.h>
 
 #include <array>
 #include <bit>
@@ -48,7 +49,7 @@ struct Qcow2Header {
 };
 using Qcow2Table = std::vector<boost::endian::big_uint64_t>;
 
-constexpr uint64_t kCompressionTypeFeature = 1 << 3;  // Without it, the type is deflate.
+constexpr uint64_t kCompressionTypeFeature = 1 << 3;  // With it, the type is zstd, and without it deflate.
 constexpr uint64_t kExtendedEntriesFeature = 1 << 4;
 constexpr uint64_t kClusterOffsetMask = 0x00ff'ffff'ffff'fe00;
 constexpr uint64_t kZeroClusterFlag = 1;
@@ -71,11 +72,13 @@ unsigned get_compressed_offset_bits(unsigned cluster_bits) { return kCompressedF
 
 // An entry gives a compressed cluster's length in sectors, and a file may end within the last one. QEMU would pad it
 // with zeros, which may also decode.
-bool can_inflate_last_cluster(std::ifstream& file, uint64_t file_bytes, uint64_t entry, unsigned cluster_bits) {
+bool can_decompress_last_cluster(std::ifstream& file, uint64_t file_bytes, uint64_t entry, unsigned cluster_bits,
+                                 bool is_zstd) {
   const uint64_t offset = entry % (uint64_t{1} << get_compressed_offset_bits(cluster_bits));
   std::vector<uint8_t> input(file_bytes - std::min(file_bytes, offset));
   std::vector<uint8_t> output(uint64_t{1} << cluster_bits);
   if (!read_file_bytes(file, offset, std::as_writable_bytes(std::span(input)))) return false;
+  if (is_zstd) return ZSTD_decompress(output.data(), output.size(), input.data(), input.size()) == output.size();
   const auto state = std::make_unique<inflate_state>();
   isal_inflate_init(state.get());
   state->next_in = input.data();
@@ -122,16 +125,16 @@ Result<> check_detected_format(const std::string& path, const std::string& detec
         "{} is named as {}, but its first sector is that of a {} image: check the file, and give --format", path,
         named_format, detected_format);
   }
-  return detected_format == "raw" ? check_whole_sectors(path) : Result<>();
+  return detected_format == "raw" ? check_whole_sectors(path, "give --format raw") : Result<>();
 }
 
-Result<> check_whole_sectors(const std::string& path) {
+Result<> check_whole_sectors(const std::string& path, std::string_view remedy) {
   const uint64_t size_bytes = measure_file_bytes(path);
   if (size_bytes % kImageSectorBytes == 0) return {};
   return make_error(ErrorCode::kInvalidArgument,
                     "{} has {} bytes, which is not a whole number of sectors: it is truncated or not a disk image; "
-                    "copy it again, or import it alone with --format raw",
-                    path, size_bytes);
+                    "copy it again, or if it is intact, {}",
+                    path, size_bytes, remedy);
 }
 
 // Requires that QEMU has opened the file, which validates the header.
@@ -168,9 +171,11 @@ Result<> check_qcow2_is_complete(const std::string& path, const std::string& dat
       const uint64_t entry = l2_table[index];
       const uint64_t end = get_cluster_end(entry, bitmap, header.cluster_bits, header.size_bytes - guest_offset);
       if (end <= data_bytes) continue;
-      const bool is_deflated = is_compressed_entry(entry) && (features & kCompressionTypeFeature) == 0;
-      if (!is_deflated || !can_inflate_last_cluster(file, data_bytes, entry, header.cluster_bits))
+      const bool is_zstd = (features & kCompressionTypeFeature) != 0;
+      if (!is_compressed_entry(entry) ||
+          !can_decompress_last_cluster(file, data_bytes, entry, header.cluster_bits, is_zstd)) {
         return report_truncation(data_path, end);
+      }
     }
   }
   return {};

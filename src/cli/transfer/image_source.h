@@ -15,8 +15,8 @@ namespace strew {
 // For an import without --format. detected_format is QEMU's guess, raw or qcow2.
 Result<> check_detected_format(const std::string& path, const std::string& detected_format);
 
-// Fails if a raw file ends within a sector.
-Result<> check_whole_sectors(const std::string& path);
+// Fails if a raw file ends within a sector. The error ends with remedy, for a file that is intact.
+Result<> check_whole_sectors(const std::string& path, std::string_view remedy);
 
 // Fails if a table or cluster of a qcow2 file ends beyond its file. data_path is its external data file, or else path.
 Result<> check_qcow2_is_complete(const std::string& path, const std::string& data_path);

@@ -38,6 +38,12 @@ TEST(WorkloadTest, ArrivalsAreOrderedAndKeepEachMeanRateWithBursts) {
   }
 }
 
+TEST(WorkloadTest, FirstArrivalOfATinyRateIsInTheFuture) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    EXPECT_GT(ArrivalSchedule({1e-12}, 0, TimePoint(), seed).get_next().time, TimePoint(1000s)) << "seed " << seed;
+  }
+}
+
 TEST(LatencyHistogramTest, NeverUnderestimatesQuantile) {
   LatencyHistogram histogram;
   for (int latency_us = 1; latency_us <= 100'000; ++latency_us) histogram.record(latency_us * 1us, 0);
