@@ -17,3 +17,6 @@ its reply, so any thread can wait on its own ring. That adds about 8 system call
 missing, the node runs the command itself, because failing a disk would be worse. Disk files are unchanged: a hung file system blocks in many more calls.
 
 The units also have `TimeoutStopSec`, since systemd would wait 6 minutes for the process of the hung device, which exceeds the machine's grace period.
+
+**The test depended on chance,** and timed out once on a loaded host. It hung the next flush, and tried again if that was a synchronous write's, behind which no thread waits. In 6 runs that took 2 to 19 attempts.
+The server now hangs only a flush for which a thread is blocked, which took 1 or 2 attempts in 9 runs.

@@ -7,6 +7,7 @@ import socket
 import struct
 import threading
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -21,13 +22,14 @@ pytestmark = pytest.mark.skipif(not all(os.access(path, os.W_OK) for path in ("/
 
 
 class ImageServer(threading.Thread):
-    """An oldstyle NBD server. While `is_working` is clear, it blocks in the next flush."""
+    """An oldstyle NBD server. In a flush for which `should_hang` is true, it clears `is_working` and waits for it."""
 
     def __init__(self, image, listener):
         super().__init__(daemon=True)
         self._image, self._listener = image, listener
         self.is_working = threading.Event()
         self.is_working.set()
+        self.should_hang = lambda: False
         self.flush_count = 0
 
     def run(self):
@@ -40,6 +42,8 @@ class ImageServer(threading.Thread):
                     break
                 if command == FLUSH:
                     self.flush_count += 1
+                    if self.should_hang():
+                        self.is_working.clear()
                     self.is_working.wait()
                 if command == WRITE:
                     os.pwrite(self._image, connection.recv(size_bytes, socket.MSG_WAITALL), offset)
@@ -99,16 +103,19 @@ def test_node_restarts_with_its_other_disk(start_cluster):
         handle = connect_nbd(cluster.create_volume("disk", 8 * MIB))
         pid = cluster.get_pids()["node0"]
 
-        # A synchronous write may hang first, and the kernel waits for that one without a thread.
+        def is_thread_blocked():
+            return has_blocked_thread([pid, *list_children(pid)])
+
         def try_hanging_a_flush():
-            server.is_working.clear()
             handle.pwrite(os.urandom(8 * MIB), 0)
-            if poll_until(lambda: has_blocked_thread([pid, *list_children(pid)]), 1):
+            if poll_until(lambda: not server.is_working.is_set() and is_thread_blocked(), 1):
                 return True
             server.is_working.set()
             return False
 
-        wait_until(try_hanging_a_flush, "a thread waits for a flush")
+        # Most flushes belong to synchronous writes, for which the kernel waits without a thread. Those must not hang.
+        with mock.patch.object(server, "should_hang", is_thread_blocked):
+            wait_until(try_hanging_a_flush, "a thread waits for a flush")
         send_signal(cluster, ["node0"], signal.SIGKILL)
         wait_until(lambda: "node0" not in cluster.get_pids(), "the node has exited", 30)
         cluster.start_processes(["node0"])
