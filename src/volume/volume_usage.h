@@ -10,6 +10,9 @@ struct VolumeUsage {
   uint64_t stored_bytes = 0;    // Its own chunks, with garbage and snapshots.
   uint64_t snapshot_bytes = 0;  // The blocks in stored_bytes that only snapshots refer to.
   uint64_t garbage_bytes = 0;   // The blocks in stored_bytes that nothing refers to.
+  // The blocks in snapshot_bytes whose chunks no cloned snapshot refers to, as of snapshot_revision.
+  uint64_t uncloned_snapshot_bytes = 0;
+  uint64_t snapshot_revision = 0;
 
   bool operator==(const VolumeUsage&) const = default;
 };
@@ -31,9 +34,12 @@ inline std::optional<VolumeUsage> find_usage(Volume& volume) {
   const uint64_t stored_blocks = indexed_blocks + unindexed_blocks + volume.get_state().get_memtable().size();
   const uint64_t live_bytes = get_live_bytes(volume);
   const uint64_t own_live_blocks = subtract(live_bytes / kBlockBytes, shared.get_inherited_live_blocks());
-  return VolumeUsage{live_bytes, stored_blocks * kBlockBytes,
+  return VolumeUsage{live_bytes,
+                     stored_blocks * kBlockBytes,
                      std::min(*snapshot_only_blocks, stored_blocks) * kBlockBytes,
-                     subtract(stored_blocks, own_live_blocks + *snapshot_only_blocks) * kBlockBytes};
+                     subtract(stored_blocks, own_live_blocks + *snapshot_only_blocks) * kBlockBytes,
+                     shared.get_uncloned_snapshot_only_blocks() * kBlockBytes,
+                     shared.get_snapshot_revision()};
 }
 
 }  // namespace strew

@@ -277,6 +277,8 @@ wire::GatewayHeartbeatRequest JournalOwner::make_heartbeat() {
     entry.set_stored_bytes(usage->stored_bytes);
     entry.set_snapshot_bytes(usage->snapshot_bytes);
     entry.set_garbage_bytes(usage->garbage_bytes);
+    entry.set_uncloned_snapshot_bytes(usage->uncloned_snapshot_bytes);
+    entry.set_snapshot_revision(usage->snapshot_revision);
   }
   return request;
 }

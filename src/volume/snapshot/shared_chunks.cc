@@ -28,6 +28,7 @@ void RetainedChunks::add_extent(const Extent& extent, bool is_cloned) {
              .live_bits = std::vector<uint8_t>(divide_rounding_up(extent.chunk.block_count, 8))};
     stored_blocks_ += extent.chunk.block_count;
   }
+  if (!entry.is_cloned) uncloned_live_blocks_ -= entry.usage.live_blocks;
   entry.is_cloned = entry.is_cloned || is_cloned;
   const uint64_t end_offset = std::min(extent.chunk_offset + extent.blocks.get_count(), 8 * entry.live_bits.size());
   const uint32_t previous_count = entry.usage.live_blocks;
@@ -37,6 +38,7 @@ void RetainedChunks::add_extent(const Extent& extent, bool is_cloned) {
     bits |= 1 << offset % 8;
   }
   live_blocks_ += entry.usage.live_blocks - previous_count;
+  if (!entry.is_cloned) uncloned_live_blocks_ += entry.usage.live_blocks;
   if (entry.usage.live_blocks == entry.usage.chunk.block_count) entry.live_bits = std::vector<uint8_t>();
 }
 
@@ -52,10 +54,16 @@ std::optional<uint32_t> RetainedChunks::count_live_blocks(const Extent& extent) 
   return count;
 }
 
+bool RetainedChunks::is_cloned(const ChunkId& id) {
+  const Entry* entry = entries_.find(id.get_serial());
+  return entry != nullptr && entry->is_cloned;
+}
+
 void RetainedChunks::add_chunk(const Chunk& chunk, bool is_index) {
   if (!is_index && !entries_.contains(chunk.id.get_serial())) {
     stored_blocks_ += chunk.block_count;
     live_blocks_ += chunk.block_count;
+    uncloned_live_blocks_ += chunk.block_count;
   }
   entries_.find_or_insert(chunk.id.get_serial(), ChunkUsage{chunk, chunk.block_count}, is_index);
 }

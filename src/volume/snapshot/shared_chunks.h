@@ -42,6 +42,9 @@ class RetainedChunks {
   uint64_t get_stored_blocks() const { return stored_blocks_; }
   // Those of them that a snapshot refers to.
   uint64_t get_live_blocks() const { return live_blocks_; }
+  // Those of the live blocks whose chunks no cloned snapshot refers to. 0 while clones may read unlisted chunks.
+  uint64_t get_uncloned_live_blocks() const { return unlisted_end_serial_ == 0 ? uncloned_live_blocks_ : 0; }
+  bool is_cloned(const ChunkId& id);
   // Returns how many blocks of the stored extent a snapshot refers to, or nothing if its chunk has no entry.
   std::optional<uint32_t> count_live_blocks(const Extent& extent);
 
@@ -51,6 +54,7 @@ class RetainedChunks {
   SerialMap<Entry> entries_;
   uint64_t stored_blocks_ = 0;
   uint64_t live_blocks_ = 0;
+  uint64_t uncloned_live_blocks_ = 0;
   uint64_t unlisted_end_serial_ = 0;
 };
 

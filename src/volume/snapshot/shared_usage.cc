@@ -19,6 +19,7 @@ void SharedUsage::Counts::release_chunk(const ChunkId& id) {
   }
   get_chunk_blocks(*entry) -= entry->chunk_blocks;
   common_blocks -= entry->common_blocks;
+  if (!entry->is_cloned) uncloned_common_blocks -= entry->common_blocks;
   if (entry->is_inherited) inherited_live_blocks -= entry->live_blocks;
   entries.erase(id.get_serial());
 }
@@ -28,12 +29,14 @@ Task<> SharedUsage::begin_scan() {
   co_await abandoned.entries.free_memory();
 }
 
-void SharedUsage::add_retained_extent(const Extent& extent, uint32_t retained_count, bool is_split) {
+void SharedUsage::add_retained_extent(const Extent& extent, uint32_t retained_count, bool is_split, bool is_cloned) {
   Entry& entry = scanned_counts_.find_or_insert(extent.chunk, /*is_inherited=*/false);
   entry.is_split |= is_split;
+  entry.is_cloned = is_cloned;
   entry.live_blocks += extent.blocks.get_count();
   entry.common_blocks += retained_count;
   scanned_counts_.common_blocks += retained_count;
+  if (!is_cloned) scanned_counts_.uncloned_common_blocks += retained_count;
 }
 
 void SharedUsage::add_inherited_extent(const Extent& extent) {
@@ -63,6 +66,7 @@ void SharedUsage::update_chunk(const ChunkUsage& usage) {
     return;
   }
   counts_.common_blocks -= entry->live_blocks - usage.live_blocks;
+  if (!entry->is_cloned) counts_.uncloned_common_blocks -= entry->live_blocks - usage.live_blocks;
   entry->common_blocks = entry->live_blocks = usage.live_blocks;
 }
 

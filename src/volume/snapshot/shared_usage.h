@@ -16,8 +16,9 @@ class SharedUsage {
  public:
   // A scan passes each stored extent of a retained or inherited chunk to one of the two add functions.
   Task<> begin_scan();
-  // retained_count of the extent's blocks are in a snapshot. is_split is VolumeIndex::may_be_split.
-  void add_retained_extent(const Extent& extent, uint32_t retained_count, bool is_split);
+  // retained_count of the extent's blocks are in a snapshot. is_split is VolumeIndex::may_be_split, and is_cloned is
+  // RetainedChunks::is_cloned.
+  void add_retained_extent(const Extent& extent, uint32_t retained_count, bool is_split, bool is_cloned);
   void add_inherited_extent(const Extent& extent);
   Task<> end_scan();
 
@@ -34,11 +35,19 @@ class SharedUsage {
   uint64_t get_inherited_live_blocks() const { return counts_.inherited_live_blocks; }
   // The blocks that both the index and a snapshot refer to.
   uint64_t get_common_blocks() const { return counts_.common_blocks; }
+  // Those of them in chunks that no cloned snapshot refers to.
+  uint64_t get_uncloned_common_blocks() const { return counts_.uncloned_common_blocks; }
 
   // The blocks that only snapshots refer to, as last counted. Empty from the attachment of a volume with snapshots or a
   // parent until the first count.
   std::optional<uint64_t> get_snapshot_only_blocks() const { return snapshot_only_blocks_; }
   void set_snapshot_only_blocks(std::optional<uint64_t> block_count) { snapshot_only_blocks_ = block_count; }
+  // Those of them in chunks that no cloned snapshot refers to.
+  uint64_t get_uncloned_snapshot_only_blocks() const { return uncloned_snapshot_only_blocks_; }
+  void set_uncloned_snapshot_only_blocks(uint64_t block_count) { uncloned_snapshot_only_blocks_ = block_count; }
+  // Of the listing for which the blocks were counted.
+  uint64_t get_snapshot_revision() const { return snapshot_revision_; }
+  void set_snapshot_revision(uint64_t revision) { snapshot_revision_ = revision; }
 
   Task<> free_memory();
 
@@ -47,6 +56,7 @@ class SharedUsage {
     uint32_t chunk_blocks = 0;
     bool is_inherited = false;
     bool is_split = false;
+    bool is_cloned = false;
     uint32_t live_blocks = 0;
     uint32_t common_blocks = 0;  // Fewer than live_blocks only after a rollback to a snapshot that was then deleted.
   };
@@ -62,12 +72,15 @@ class SharedUsage {
     uint64_t inherited_chunk_blocks = 0;
     uint64_t inherited_live_blocks = 0;
     uint64_t common_blocks = 0;
+    uint64_t uncloned_common_blocks = 0;
     bool needs_scan = false;
   };
 
   Counts counts_;
   Counts scanned_counts_;  // Of the scan in progress.
   std::optional<uint64_t> snapshot_only_blocks_ = 0;
+  uint64_t uncloned_snapshot_only_blocks_ = 0;
+  uint64_t snapshot_revision_ = 0;
 };
 
 }  // namespace strew

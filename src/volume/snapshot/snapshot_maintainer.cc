@@ -182,7 +182,7 @@ Task<Result<>> SnapshotMaintainer::delete_unreferenced_chunks(Watch& watch) {
   if (candidates.empty() && !watch.needs_volume_scan) co_return {};
   const Semaphore::Permit permit = co_await scan_slots_.acquire();
   const Result<std::vector<Chunk>> index_chunks = co_await list_index_chunks(volume);
-  Result<ChunkMap> data_chunks = co_await watch.usage_counter.scan_volume(volume);
+  Result<ChunkMap> data_chunks = co_await watch.usage_counter.scan_volume(volume, watch.listing.revision());
   if (!index_chunks || !data_chunks) {
     for (const ChunkId& id : candidates) shared.add_deletion_candidate(id);
     co_return std::unexpected(index_chunks ? data_chunks.error() : index_chunks.error());

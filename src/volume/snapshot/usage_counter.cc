@@ -10,6 +10,9 @@ void publish_counts(SharedChunks& shared) {
   const uint64_t retained_blocks = shared.get_retained().get_live_blocks();
   SharedUsage& usage = shared.get_usage();
   usage.set_snapshot_only_blocks(retained_blocks - std::min(retained_blocks, usage.get_common_blocks()));
+  const uint64_t uncloned_blocks = shared.get_retained().get_uncloned_live_blocks();
+  usage.set_uncloned_snapshot_only_blocks(uncloned_blocks -
+                                          std::min(uncloned_blocks, usage.get_uncloned_common_blocks()));
 }
 
 }  // namespace
@@ -19,7 +22,7 @@ UsageCounter::IndexVersion UsageCounter::get_index_version(Volume& volume) {
   return {volume.get_chunk_change_count(), index.get_live_blocks(), index.get_resolution_count()};
 }
 
-Task<Result<ChunkMap>> UsageCounter::scan_volume(Volume& volume) {
+Task<Result<ChunkMap>> UsageCounter::scan_volume(Volume& volume, uint64_t snapshot_revision) {
   SharedChunks& shared = volume.get_shared_chunks();
   SharedUsage& usage = shared.get_usage();
   const VolumeIndex& index = volume.get_state().get_index();
@@ -31,11 +34,13 @@ Task<Result<ChunkMap>> UsageCounter::scan_volume(Volume& volume) {
     if (extent.chunk.id.volume != volume.get_id()) {
       usage.add_inherited_extent(extent);
     } else if (const std::optional<uint32_t> retained_count = shared.get_retained().count_live_blocks(extent)) {
-      usage.add_retained_extent(extent, *retained_count, index.may_be_split(extent.chunk.id));
+      usage.add_retained_extent(extent, *retained_count, index.may_be_split(extent.chunk.id),
+                                shared.get_retained().is_cloned(extent.chunk.id));
     }
   }));
   co_await usage.end_scan();
   publish_counts(shared);
+  usage.set_snapshot_revision(snapshot_revision);
   counted_version_ = version;
   next_scan_time_ = volume.get_runtime().now() + kIntervalPerEntry * index.get_extent_count();
   co_return chunks;

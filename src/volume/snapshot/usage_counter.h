@@ -11,8 +11,9 @@ namespace strew {
 
 class UsageCounter {
  public:
-  // Counts by a scan of the whole index, and returns what list_data_chunks would.
-  Task<Result<ChunkMap>> scan_volume(Volume& volume);
+  // Counts by a scan of the whole index, and returns what list_data_chunks would. The retained chunks are those of
+  // snapshot_revision.
+  Task<Result<ChunkMap>> scan_volume(Volume& volume, uint64_t snapshot_revision);
   bool is_scan_due(Volume& volume) const;
   // Applies the changes since the last count. Its cost grows with the number of chunks, and not with that of extents.
   Task<> update_counts(Volume& volume);
