@@ -13,7 +13,7 @@
 **Why half of the timeout, and not most of it.** After a purge, the nodes pull the deletion within 5 s, and a second step follows after 6 to 10 s. With 15 of 20 s, the write would fail although its space had been bought with an entry.
 
 **Why a lower bound for cloned entries.** The exact figure needs a new report from the owner. The bound may keep an entry whose purge would help, so that writes fail until an operator purges it, which is the recoverable mistake.
-A review showed that an ordinary template has that shape: an old snapshot with 89 MiB of its own, and a newer, cloned one that equals the last content. That stays a known issue. Purging once a write has failed would bring back the purge that frees nothing.
+A review showed that an ordinary template has that shape: an old snapshot with 89 MiB of its own, and a newer, cloned one that equals the last content. [The owner now reports the figure](purge-for-space-took-too-much-or-too-little.md). Purging once a write has failed would bring back the purge that frees nothing.
 
 **A wrong guess.** The first version failed `WritesGetTheSpaceOfOneEntryAtATimeOldestFirst`: the simulated gateways time out after 8 s, and the controller assumed 20. A hypervisor can have its own
 `strew.toml` too, so a write that has failed on a full cluster counts as well.

@@ -245,6 +245,43 @@ TEST_F(TrashSpaceTest, FirstPurgeCoversAllWaitingWrites) {
   EXPECT_EQ(success_count, kWriteCount);
 }
 
+TEST_F(TrashSpaceTest, DeletionOnAFullClusterMakesItWritableAndOnlyAWritePurges) {
+  ASSERT_TRUE(is_success(write_volume(0, 0, 3 * kEntryBytes)));
+  ASSERT_TRUE(has_error(write_volume(3, 0, kGiB), ErrorCode::kNoSpace));
+  simulator.run_for(10s);
+  ASSERT_EQ(get_status().at("health"), "read_only");
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/volumes/volume0", {{"force", true}}));
+  simulator.run_for(30s);
+  const nlohmann::json status = get_status();
+  EXPECT_EQ(status.at("health"), "ok") << status;
+  EXPECT_EQ(status.at("is_writable"), true);
+  EXPECT_THAT(status.at("problems").dump(), testing::HasSubstr("strew trash purge"));
+  EXPECT_EQ(list_trash_names(cluster).size(), 1);
+  EXPECT_TRUE(is_success(write_volume(1, 0, kEntryBytes)));
+  EXPECT_THAT(list_trash_names(cluster), testing::IsEmpty());
+}
+
+// The parameter is the snapshot that has the clone. The other one has blocks of its own only if it is the older one.
+class ClonedEntryTest : public TrashSpaceTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(ClonedEntryTest, EntryIsPurgedOnlyIfASnapshotWithoutClonesHasBlocksOfItsOwn) {
+  for (const auto& [name, size_bytes] : {std::pair("older", 2 * kEntryBytes), {"newer", kEntryBytes}}) {
+    ASSERT_TRUE(is_success(write_volume(0, 0, size_bytes)));
+    ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", name}}));
+  }
+  ASSERT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0/" + GetParam() + "/clones", {{"name", "clone"}}));
+  ASSERT_TRUE(cluster.call_api("DELETE", "/v1/volumes/volume0", {{"force", true}}));
+  simulator.run_for(2s);
+  uint64_t gained_bytes = 0;
+  for (uint64_t offset = 0; write_volume(3, offset, kMiB); offset += kMiB) {
+    if (list_trash_names(cluster).empty()) gained_bytes += kMiB;
+  }
+  EXPECT_EQ(gained_bytes > kEntryBytes / 2, GetParam() == "newer") << gained_bytes;
+  EXPECT_EQ(list_trash_names(cluster).empty(), GetParam() == "newer");
+}
+
+INSTANTIATE_TEST_SUITE_P(Snapshots, ClonedEntryTest, testing::Values("older", "newer"));
+
 TEST_F(TrashSpaceTest, OverwritesThatGcKeepsUpWithPurgeNothing) {
   fill_trash();
   constexpr uint64_t kLiveBytes = 320 * kMiB;

@@ -31,7 +31,6 @@ TIMING_DEPENDENT_SCRIPTS = {
     "handoff_in_a_control_outage_stops_the_volume",
     "health_is_ok_while_a_spare_lane_has_a_failed_disk",
     "partly_cut_off_recoverer_is_never_replaced",
-    "second_purge_step_empties_the_trash",
     "working_gateway_is_taken_over_as_unwritable",
 }
 

@@ -10,7 +10,7 @@ import pytest
 from bench.fault_injection import kill_and_restart
 from bench.local_cluster import MIB, wait_until
 from inspection import find_log_events, wait_for_free_disks
-from support import assert_fully_redundant, assert_refused, connect_nbd
+from support import assert_fully_redundant, assert_refused, connect_nbd, wait_for_command, write_until_full
 from volume_content import open_volume, read_volume
 
 
@@ -82,6 +82,23 @@ def test_writes_take_the_space_of_the_oldest_entry_and_a_purge_frees_the_rest(st
     cluster.run_command("volume", "delete", "writer")
     assert cluster.query_object("trash", "purge", "--all") == {"purged_count": 2}
     wait_for_free_disks(cluster)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("write_bytes", [MIB, 0], ids=["write", "probe_of_a_paused_guest"])
+def test_deletion_on_a_full_cluster_restores_health_and_the_next_write_purges(start_cluster, write_bytes):
+    cluster = start_cluster(disk_size_bytes=32 * MIB)
+    handle = connect_nbd(cluster.create_volume("vm", MIB))
+    handle.set_strict_mode(0)
+    write_until_full([cluster.create_volume("filler", 512 * MIB)], os.urandom(MIB))
+    cluster.wait_for_health("read_only")
+    cluster.run_command("volume", "delete", "filler", "--force")
+    cluster.wait_for_health("ok")
+    status = cluster.get_status()
+    assert (status["is_writable"], status["is_full"], status["trash_volume_count"]) == (True, False, 1)
+    assert any("strew trash purge" in problem for problem in status["problems"])
+    wait_for_command(handle, handle.aio_pwrite(nbd.Buffer(write_bytes), 0))
+    assert list_trash_names(cluster) == []
 
 
 def test_df_counts_each_block_once_by_its_use(cluster):

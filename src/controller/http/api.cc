@@ -41,7 +41,7 @@ Json describe_status(const ControlState& state) {
   if (!report.is_tolerated_failure_count_known) unknown_fields.push_back("tolerated_failure_count");
   const bool may_be_writable = report.health < Health::kReadOnly && unreported_gateway_count > 0;
   if (!report.is_writable && (may_be_writable || !report.is_health_known)) unknown_fields.push_back("is_writable");
-  if (!space.free_bytes && !report.is_full) unknown_fields.push_back("free_bytes");
+  if (!space.free_bytes && report.has_free_space) unknown_fields.push_back("free_bytes");
   return {{"health", format_as(report.health)},
           {"problems", report.problems},
           {"unknown_fields", unknown_fields},
@@ -67,7 +67,7 @@ Json describe_status(const ControlState& state) {
           {"retained_for_clones_bytes", trash.retained_bytes},
           {"capacity_bytes", space.capacity_bytes},
           {"used_bytes", space.used_bytes},
-          {"free_bytes", report.is_full ? 0 : space.free_bytes.value_or(0)}};
+          {"free_bytes", report.has_free_space ? space.free_bytes.value_or(0) : 0}};
 }
 
 // A tenant needs the addresses for URIs, and does not see the traffic of others.

@@ -133,6 +133,20 @@ class HealthAssessment {
     return fmt::format(format, to_seconds(state_.detector.get_remaining_grace(id)));
   }
 
+  // Only a waiting write purges the trash, so an idle cluster stays in this state although it accepts writes.
+  void report_lack_of_space(std::string_view cause) {
+    if (!std::exchange(report_.has_free_space, false)) return;
+    report_.is_full = !can_trash_make_room(state_);
+    if (report_.is_full) {
+      add_problem(Health::kReadOnly, "the cluster is full: {}: {}", cause, describe_space_remedies(state_));
+    } else {
+      add_problem(Health::kOk,
+                  "the trash holds all remaining space, so the next write waits for some seconds while entries are "
+                  "purged: {}",
+                  describe_space_remedies(state_));
+    }
+  }
+
   void check_machine_counts() {
     std::set<MachineId> reachable_machines;
     std::set<MachineId> machines_with_space;
@@ -157,11 +171,8 @@ class HealthAssessment {
       add_consequence(Health::kReadOnly, "only {} machines have a working disk, and writes need {}: restore the others",
                       reachable_machines.size(), kWriteQuorum);
     } else if (machines_with_space.size() < kWriteQuorum) {
-      report_.is_full = true;
-      add_problem(
-          Health::kReadOnly,
-          "the cluster is full: {} machines have free space, and writes need {}: trim or delete volumes, or add disks",
-          machines_with_space.size(), kWriteQuorum);
+      report_lack_of_space(
+          fmt::format("{} machines have free space, and writes need {}", machines_with_space.size(), kWriteQuorum));
     }
     if (const Duration pause = state_.detector.get_overload_pause(); pause > state_.settings.suspect_timeout) {
       add_problem(Health::kDegraded, "the leader is overloaded, and has not checked for silent machines for {:.0f} s",
@@ -209,7 +220,7 @@ class HealthAssessment {
                       summary_.over_rack_limit_range_count, kMaxFragmentsPerRack);
     }
     if (summary_.is_short_of_space) {
-      add_consequence(Health::kDegraded, "repair is short of space: add a disk, or trim or delete volumes");
+      add_consequence(Health::kDegraded, "repair is short of space: {}", describe_space_remedies(state_));
     }
     if (summary_.is_short_of_machines) {
       add_consequence(Health::kDegraded,
@@ -470,10 +481,7 @@ class HealthAssessment {
       if (!journal.report->is_writable()) blocked_gateways.push_back(journal.record.gateway_name());
     }
     // A client write needs free space on every up disk of a range, so a few full disks can refuse all writes.
-    if (has_full_gateway && !std::exchange(report_.is_full, true)) {
-      add_problem(Health::kReadOnly,
-                  "the cluster is full: every range has a full disk: trim or delete volumes, or add disks");
-    }
+    if (has_full_gateway) report_lack_of_space("every range has a full disk");
     for (const std::string& name : blocked_gateways) {
       add_consequence(report_.is_writable || may_take_writes ? Health::kDegraded : Health::kReadOnly,
                       "gateway {} cannot write to {} machines: check the nodes, their free space and the network", name,

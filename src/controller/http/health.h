@@ -21,7 +21,8 @@ struct HealthReport {
   size_t fault_count = 0;  // The first this many problems are the reasons why health is not kOk.
   // How many more machines can fail before the worst chunk or journal batch has fewer than 8 fragments. A lower bound.
   size_t tolerated_failure_count = 0;
-  bool is_full = false;
+  bool has_free_space = true;
+  bool is_full = false;      // It has no free space, and a purge of the trash would not make room for writes.
   bool is_writable = false;  // Health allows writes, and a gateway reports that it can write.
   // While one of these is false, the field that it names holds the worst case.
   bool is_health_known = true;

@@ -87,10 +87,33 @@ std::vector<std::string> list_rack_notices(const ControlState& state) {
   const uint64_t other_free_bytes = total.free_bytes - largest.free_bytes;
   const bool is_rebuilt = total.machines.size() - largest.machines.size() >= kFragmentCount;
   if (!is_rebuilt || largest.used_bytes <= other_free_bytes) return {};
-  return {fmt::format(
-      "free space does not cover the rebuild of rack {}, which holds {} bytes while the others have "
-      "{} free: add disks, or trim or delete volumes",
-      state.registry.get_machines().at(*largest.machines.begin()).record.rack(), largest.used_bytes, other_free_bytes)};
+  return {
+      fmt::format("free space does not cover the rebuild of rack {}, which holds {} bytes while the others have "
+                  "{} free: {}",
+                  state.registry.get_machines().at(*largest.machines.begin()).record.rack(), largest.used_bytes,
+                  other_free_bytes, describe_space_remedies(state))};
+}
+
+bool can_trash_make_room(const ControlState& state) {
+  uint64_t used_bytes = 0;
+  double required_fraction = 0;  // Of each disk's data.
+  for (const auto& [id, disk] : state.disks.get_disks()) {
+    if (disk.state == wire::DISK_FAILED || disk.used_bytes == 0) continue;
+    used_bytes += disk.used_bytes;
+    const uint64_t required_bytes = disk.used_bytes + get_reserved_bytes(disk.capacity_bytes, wire::TRAFFIC_CLIENT) +
+                                    get_write_headroom_bytes(disk.capacity_bytes);
+    const uint64_t missing_bytes = required_bytes - std::min(required_bytes, disk.capacity_bytes);
+    required_fraction =
+        std::max(required_fraction, static_cast<double>(missing_bytes) / static_cast<double>(disk.used_bytes));
+  }
+  const uint64_t purgeable_bytes = state.trash.sum_purgeable_bytes();
+  return required_fraction > 0 &&
+         static_cast<double>(purgeable_bytes) >= required_fraction * static_cast<double>(used_bytes);
+}
+
+std::string describe_space_remedies(const ControlState& state) {
+  return fmt::format("{}trim volumes, delete volumes with --permanent, or add disks",
+                     state.catalog.get_trash().empty() ? "" : "run `strew trash purge`, ");
 }
 
 SpaceSummary summarize_space(const ControlState& state) {

@@ -21,4 +21,10 @@ std::vector<std::string> list_rack_notices(const ControlState& state);
 
 SpaceSummary summarize_space(const ControlState& state);
 
+// Whether the purges that a waiting write starts are expected to make room for it on every disk.
+bool can_trash_make_room(const ControlState& state);
+
+// The operator's remedies for a lack of space. An ordinary deletion is none, because it only fills the trash.
+std::string describe_space_remedies(const ControlState& state);
+
 }  // namespace strew

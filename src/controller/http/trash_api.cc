@@ -61,6 +61,8 @@ bool are_writes_short_of_space(const ControlState& state) {
     // GC can free just enough to end each prediction of a full cluster, while some writes never get that space.
     if (!journal.report->is_full() && !(is_nearly_full && journal.report->is_writable())) continue;
     for (const auto& [volume, report] : journal.clients.get_reports()) {
+      // A failure is reported for some seconds, and the writes of a deleted volume need no space.
+      if (const auto* entry = state.catalog.find_volume(volume); entry != nullptr && entry->is_deleted()) continue;
       // That gateway's timeout may be shorter than this controller's.
       if (journal.report->is_full() && journal.report->is_writable() && report.writes().recent_failure_count() > 0)
         return true;
@@ -84,9 +86,13 @@ std::optional<Trash::Shortage> find_space_shortage(const ControlState& state) {
     shortage.capacity_bytes += disk.capacity_bytes;
   }
   for (const auto& [id, journal] : state.journals.get_journals()) {
+    if (journal.report) shortage.written_bytes += journal.report->io_totals().writes().size_bytes();
     if (!is_full || !state.journals.is_gateway_up(journal)) continue;
-    for (const auto& [volume, report] : journal.clients.get_reports())
+    for (const auto& [volume, report] : journal.clients.get_reports()) {
       shortage.waiting_bytes += report.writes().pending_bytes();
+      const std::chrono::duration<double> wait(report.writes().longest_wait_seconds());
+      shortage.longest_wait = std::max(shortage.longest_wait, std::chrono::duration_cast<Duration>(wait));
+    }
   }
   return shortage;
 }

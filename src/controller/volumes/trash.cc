@@ -23,13 +23,17 @@ constexpr size_t kMaxQuotedEntryCount = 5;
 constexpr uint64_t kCapacityPerFirstPurge = 100;
 // Coding takes 1.5. The rest is because the space is freed unevenly: with 1.5, a tenth of the writes failed.
 constexpr uint64_t kPurgedBytesPerWaitingByte = 2;
-// GC ends a shorter shortage by itself.
+constexpr uint64_t kMaxPurgedBytesPerWaitingByte = 16;
+// GC ends a shorter shortage by itself. A short write_timeout has no time for all of it.
 constexpr Duration kMinShortageDuration = 1s;
+constexpr int kWriteTimeoutPerMinShortage = 20;
 constexpr Duration kMaxGapWithinShortage = 2s;
 // The next purge waits until sweep has freed nothing for the first time, or at most for the second. Both are well
 // below the timeout of a write.
 constexpr Duration kReclamationIdleTimeout = 6s;
 constexpr Duration kReclamationTimeout = 10s;
+// Once writes have used the freed space, it waits only until the gateways have reported which writes still wait.
+constexpr Duration kWaitReportDelay = 2s;
 
 uint64_t estimate_raw_bytes(const VolumeCatalog::Volume& volume) {
   return volume.durable.usage().stored_bytes() * kFragmentCount / kDataFragmentCount;
@@ -108,6 +112,15 @@ Trash::Usage Trash::sum_usage() const {
   return usage;
 }
 
+uint64_t Trash::sum_purgeable_bytes() const {
+  uint64_t size_bytes = 0;
+  for (const auto& [cursor, id] : catalog_.get_trash()) {
+    const VolumeCatalog::Volume& volume = *catalog_.find_volume(id);
+    size_bytes += catalog_.has_clones(volume) ? estimate_freed_snapshot_bytes(volume) : estimate_raw_bytes(volume);
+  }
+  return size_bytes;
+}
+
 void Trash::advance_clock(Duration elapsed) {
   // An entry has existed for only a part of its first tick, so it expires one tick after its age has been reached.
   for (size_t count = 0; count < kMaxExpiriesPerTick && !catalog_.get_trash().empty(); ++count) {
@@ -138,24 +151,37 @@ void Trash::relieve_shortage(const std::optional<Shortage>& shortage) {
   }
   if (now > std::exchange(shortage_time_, now) + kMaxGapWithinShortage) {
     sufficiency_time_ = now;
-    purge_target_bytes_ = 0;
+    step_bytes_ = 0;
   }
   if (shortage->used_bytes < min_used_bytes_) {
     min_used_bytes_ = shortage->used_bytes;
-    progress_time_ = now;
+    reclamation_end_time_ = std::min(now + kReclamationIdleTimeout, reclamation_deadline_);
+  }
+  // The disks' reports can miss a fall of the usage that the writes of one gateway fill at once, while those of
+  // another gateway go on waiting.
+  if (consumption_written_bytes_ && shortage->written_bytes >= *consumption_written_bytes_) {
+    consumption_written_bytes_.reset();
+    reclamation_end_time_ = reclamation_deadline_ = std::min(now + kWaitReportDelay, reclamation_end_time_);
   }
   // Repair notices free space only when it plans again.
   const Duration report_delay = shortage->cause == PurgeCause::kUrgentRepair ? settings_.placement.replan_interval : 0s;
-  const TimePoint reclamation_end =
-      std::min(progress_time_ + kReclamationIdleTimeout, purge_time_ + kReclamationTimeout);
-  if (now < sufficiency_time_ + kMinShortageDuration || now < reclamation_end + report_delay) return;
-  purge_time_ = progress_time_ = now;
+  const Duration min_duration = std::min(kMinShortageDuration, settings_.write_timeout / kWriteTimeoutPerMinShortage);
+  if (now < sufficiency_time_ + min_duration || now < reclamation_end_time_ + report_delay) return;
+  reclamation_end_time_ = now + kReclamationIdleTimeout;
+  reclamation_deadline_ = now + kReclamationTimeout;
   min_used_bytes_ = shortage->used_bytes;
-  purge_target_bytes_ =
-      std::clamp(2 * purge_target_bytes_, shortage->capacity_bytes / kCapacityPerFirstPurge, shortage->capacity_bytes);
-  // The writes that wait have no time left for several steps.
-  purge_target_bytes_ = std::max(purge_target_bytes_, kPurgedBytesPerWaitingByte * shortage->waiting_bytes);
-  purge_for_space(purge_target_bytes_, shortage->cause);
+  step_bytes_ =
+      std::clamp(2 * step_bytes_, shortage->capacity_bytes / kCapacityPerFirstPurge, shortage->capacity_bytes);
+  // The writes that wait have no time left for several steps, above all those that got no space from the previous one.
+  const bool has_waited_for_previous_step = now - shortage->longest_wait < std::exchange(purge_time_, now);
+  purged_bytes_per_waiting_byte_ = has_waited_for_previous_step
+                                       ? std::min(2 * purged_bytes_per_waiting_byte_, kMaxPurgedBytesPerWaitingByte)
+                                       : kPurgedBytesPerWaitingByte;
+  const uint64_t target_bytes = std::max(step_bytes_, purged_bytes_per_waiting_byte_ * shortage->waiting_bytes);
+  const uint64_t purged_bytes = purge_for_space(target_bytes, shortage->cause);
+  consumption_written_bytes_.reset();
+  if (shortage->cause == PurgeCause::kClusterFull && purged_bytes > 0)
+    consumption_written_bytes_ = shortage->written_bytes + purged_bytes / kPurgedBytesPerWaitingByte;
 }
 
 // A deletion changes no sum, because the trash counts too.
@@ -186,8 +212,9 @@ bool Trash::may_free_space(const VolumeCatalog::Volume& volume) const {
                                }));
 }
 
-// For an entry with clones, whose last content and cloned snapshots stay. snapshot_bytes may include all of the latter.
-bool Trash::frees_snapshot_blocks(const VolumeCatalog::Volume& volume) const {
+// For an entry with clones, whose last content and cloned snapshots stay. Returns a lower bound in raw bytes, or 0 if
+// that is less than one chunk.
+uint64_t Trash::estimate_freed_snapshot_bytes(const VolumeCatalog::Volume& volume) const {
   uint64_t cloned_bytes = 0;
   bool has_other_snapshot = false;
   for (const stored::Snapshot& snapshot : volume.durable.snapshots()) {
@@ -195,7 +222,13 @@ bool Trash::frees_snapshot_blocks(const VolumeCatalog::Volume& volume) const {
     if (is_cloned) cloned_bytes += snapshot.live_bytes();
     has_other_snapshot |= !is_cloned;
   }
-  return has_other_snapshot && volume.durable.usage().snapshot_bytes() > cloned_bytes;
+  const wire::GatewayHeartbeatRequest::VolumeUsage& usage = volume.durable.usage();
+  // Without a count for the current snapshots and clones, snapshot_bytes may include all of the cloned snapshots.
+  const uint64_t size_bytes = usage.snapshot_revision() == volume.get_record().snapshot_revision()
+                                  ? usage.uncloned_snapshot_bytes()
+                                  : usage.snapshot_bytes() - std::min(usage.snapshot_bytes(), cloned_bytes);
+  if (!has_other_snapshot || size_bytes < kMaxChunkBlocks * kBlockBytes) return 0;
+  return size_bytes * kFragmentCount / kDataFragmentCount;
 }
 
 uint64_t Trash::purge_entries_without_clones(uint64_t target_bytes, const std::optional<std::string>& tenant,
@@ -222,17 +255,26 @@ uint64_t Trash::purge_entries_without_clones(uint64_t target_bytes, const std::o
   return purged_bytes;
 }
 
-void Trash::purge_for_space(uint64_t target_bytes, PurgeCause cause) {
-  const size_t entry_count = catalog_.get_trash().size();
+uint64_t Trash::purge_for_space(uint64_t target_bytes, PurgeCause cause) {
+  const std::map<uint64_t, VolumeId>& trash = catalog_.get_trash();
+  const size_t entry_count = trash.size();
   uint64_t purged_bytes = 0;
   if (const auto tenant = cause == PurgeCause::kClusterFull ? find_growing_tenant() : std::nullopt)
     purged_bytes = purge_entries_without_clones(target_bytes, tenant, cause);
-  if (purged_bytes < target_bytes) purge_entries_without_clones(target_bytes - purged_bytes, std::nullopt, cause);
-  if (catalog_.get_trash().size() < entry_count) return;
-  for (const auto& [cursor, id] : catalog_.get_trash()) {
+  if (purged_bytes < target_bytes)
+    purged_bytes += purge_entries_without_clones(target_bytes - purged_bytes, std::nullopt, cause);
+  if (trash.size() < entry_count) return purged_bytes;
+  for (auto entry = trash.begin();
+       entry != trash.end() && purged_bytes < target_bytes && entry_count - trash.size() < kMaxPurgesPerShortageStep;) {
+    const auto [cursor, id] = *entry;
     const VolumeCatalog::Volume& volume = *catalog_.find_volume(id);
-    if (catalog_.has_clones(volume) && frees_snapshot_blocks(volume)) return purge_entry(volume, cause);
+    if (const uint64_t size_bytes = catalog_.has_clones(volume) ? estimate_freed_snapshot_bytes(volume) : 0) {
+      purged_bytes += size_bytes;
+      purge_entry(volume, cause);
+    }
+    entry = trash.upper_bound(cursor);
   }
+  return purged_bytes;
 }
 
 }  // namespace strew

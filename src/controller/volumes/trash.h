@@ -25,6 +25,8 @@ class Trash {
     uint64_t used_bytes = 0;
     uint64_t capacity_bytes = 0;
     uint64_t waiting_bytes = 0;  // Of the writes in progress, before coding.
+    uint64_t written_bytes = 0;  // Of all completed writes, before coding. Only its increase matters.
+    Duration longest_wait{};
   };
 
   Trash(Runtime& runtime, const ControllerSettings& settings, LeaderStore& store, VolumeCatalog& catalog)
@@ -40,6 +42,8 @@ class Trash {
   void purge_entry(const VolumeCatalog::Volume& volume, PurgeCause cause);
   Duration get_remaining_retention(const VolumeCatalog::Volume& volume) const;
   Usage sum_usage() const;
+  // The raw bytes that purges for a shortage are known to free.
+  uint64_t sum_purgeable_bytes() const;
 
   // Both are called at each tick of a serving leader.
   void advance_clock(Duration elapsed);
@@ -51,11 +55,11 @@ class Trash {
   BytesByTenant sum_tenant_bytes() const;
   std::optional<std::string> find_growing_tenant() const;
   bool may_free_space(const VolumeCatalog::Volume& volume) const;
-  bool frees_snapshot_blocks(const VolumeCatalog::Volume& volume) const;
-  // Returns the estimated raw bytes. Without tenant, it takes the entries of all.
+  uint64_t estimate_freed_snapshot_bytes(const VolumeCatalog::Volume& volume) const;
+  // Both return the estimated raw bytes. Without tenant, the first takes the entries of all.
   uint64_t purge_entries_without_clones(uint64_t target_bytes, const std::optional<std::string>& tenant,
                                         PurgeCause cause);
-  void purge_for_space(uint64_t target_bytes, PurgeCause cause);
+  uint64_t purge_for_space(uint64_t target_bytes, PurgeCause cause);
 
   Runtime& runtime_;
   const ControllerSettings& settings_;
@@ -71,9 +75,14 @@ class Trash {
   TimePoint shortage_time_ = TimePoint::min();  // The latest tick with a shortage.
   TimePoint sufficiency_time_;                  // The tick before the present shortage.
   TimePoint purge_time_ = TimePoint::min();
-  TimePoint progress_time_ = TimePoint::min();  // Of that purge, or of the lowest usage since.
+  // The next purge waits until the first, which a fall of the usage postpones up to the second.
+  TimePoint reclamation_end_time_ = TimePoint::min();
+  TimePoint reclamation_deadline_ = TimePoint::min();
   uint64_t min_used_bytes_ = 0;
-  uint64_t purge_target_bytes_ = 0;
+  uint64_t step_bytes_ = 0;
+  uint64_t purged_bytes_per_waiting_byte_ = 0;
+  // The Shortage::written_bytes at which writes have used the space of that purge.
+  std::optional<uint64_t> consumption_written_bytes_;
 };
 
 }  // namespace strew

@@ -60,6 +60,19 @@ class TrashApiTest : public ControllerTest {
     clients.mutable_writes()->set_longest_wait_seconds(to_seconds(wait_time));
     simulator.run_for(duration);
   }
+  // Each takes 150 MiB of raw space, and the first step of a purge is 287 MiB.
+  void create_entries(ScriptedGateway& gateway, int count) {
+    for (int index = 0; index < count; ++index) {
+      const std::string name = fmt::format("v{}", index);
+      report_stored_bytes(gateway, create_attached_volume(gateway, name, ""), 100 * kMiB);
+      delete_attached_volume(name);
+    }
+  }
+  void report_waiting_bytes(ScriptedGateway& gateway, uint64_t waiting_bytes, Duration duration) {
+    report_waiting_write(gateway, 10s, 0s);
+    gateway.heartbeat.mutable_clients(0)->mutable_writes()->set_pending_bytes(waiting_bytes);
+    simulator.run_for(duration);
+  }
   std::vector<uint32_t> list_swept_runs() {
     const auto runs = call(kGetSweepRecords, {}).value().deleted_volume_runs();
     return {runs.begin(), runs.end()};
@@ -197,6 +210,88 @@ TEST_F(TrashApiTest, ShortageFirstTakesTheEntriesOfTheTenantThatGrows) {
   }
   report_waiting_write(gateway, 10s, 3s);
   EXPECT_THAT(list_entries(), ElementsAre("idle~1"));
+}
+
+TEST_F(TrashApiTest, SecondPurgeStepDoesNotDoubleTheWaitingBytesOfTheFirst) {
+  ScriptedGateway& gateway = start_gateway("g0");
+  create_entries(gateway, 20);
+  report_waiting_bytes(gateway, 750 * kMiB, 3s);
+  EXPECT_EQ(list_entries().size(), 10);
+  report_waiting_bytes(gateway, kMiB, 6s);
+  EXPECT_EQ(list_entries().size(), 6);
+}
+
+TEST_F(TrashApiTest, PurgeStepDoublesForWritesThatHaveWaitedThroughThePreviousOne) {
+  ScriptedGateway& gateway = start_gateway("g0");
+  create_entries(gateway, 20);
+  report_waiting_bytes(gateway, 300 * kMiB, 3s);
+  EXPECT_EQ(list_entries().size(), 16);
+  simulator.run_for(6s);
+  EXPECT_EQ(list_entries().size(), 8);
+}
+
+TEST_F(TrashApiTest, FailedWriteOfADeletedVolumePurgesNothing) {
+  ScriptedGateway& gateway = start_gateway("g0");
+  create_entries(gateway, 1);
+  report_waiting_write(gateway, 0s, 0s);
+  gateway.heartbeat.set_is_writable(true);
+  wire::VolumeClients& clients = *gateway.heartbeat.mutable_clients(0);
+  clients.mutable_writes()->set_recent_failure_count(1);
+  clients.set_volume(1);
+  simulator.run_for(5s);
+  EXPECT_EQ(list_entries().size(), 1);
+  clients.set_volume(UINT16_MAX);
+  report_waiting_write(gateway, 0s, 5s);
+  EXPECT_THAT(list_entries(), IsEmpty());
+}
+
+TEST_F(TrashApiTest, NextPurgeStepFollowsSoonAfterOtherWritesHaveUsedTheSpace) {
+  ScriptedGateway& gateway = start_gateway("g0");
+  create_entries(gateway, 8);
+  report_waiting_bytes(gateway, kMiB, 2s);
+  EXPECT_EQ(list_entries().size(), 6);
+  gateway.heartbeat.mutable_io_totals()->mutable_writes()->set_size_bytes(200 * kMiB);
+  simulator.run_for(1500ms);
+  EXPECT_EQ(list_entries().size(), 6);
+  simulator.run_for(1500ms);
+  EXPECT_EQ(list_entries().size(), 2);
+}
+
+TEST_F(TrashApiTest, ShortageIgnoresSnapshotBytesThatWereCountedBeforeAClone) {
+  ScriptedGateway& gateway = start_gateway("g0");
+  create_volume("image");
+  ASSERT_TRUE(call_api("POST", "/v1/snapshots/image", {{"name", "old"}}));
+  create_clone("image", "vm");
+  const uint64_t revision =
+      move_volume(gateway.journal.id(), 1, 0, 0, gateway.journal.id()).value().snapshot_revision();
+  delete_attached_volume("image");
+  wire::GatewayHeartbeatRequest::VolumeUsage& usage = *gateway.heartbeat.add_usages();
+  usage.set_volume(1);
+  usage.set_uncloned_snapshot_bytes(kGiB);
+  usage.set_snapshot_revision(revision - 1);
+  report_waiting_write(gateway, 10s, 10s);
+  EXPECT_THAT(list_entries(), ElementsAre("image~1"));
+}
+
+TEST_F(TrashApiTest, FullClusterIsReadOnlyUnlessTheTrashCanMakeRoom) {
+  ScriptedGateway& gateway = start_gateway("g0");
+  for (ScriptedNode& node : nodes) {
+    for (auto& disk : *node.heartbeat.mutable_disks()) disk.set_used_bytes(kGiB - 25 * kMiB);
+  }
+  gateway.heartbeat.set_is_full(true);
+  create_entries(gateway, 1);
+  nlohmann::json status = get_json("/v1/status");
+  EXPECT_EQ(status.at("health"), "read_only");
+  EXPECT_EQ(status.at("is_full"), true);
+  EXPECT_THAT(status.at("problems").dump(), HasSubstr("run `strew trash purge`"));
+  create_entries(gateway, 3);
+  simulator.run_for(30s);
+  status = get_json("/v1/status");
+  EXPECT_EQ(status.at("health"), "ok");
+  EXPECT_EQ(status.at("is_full"), false);
+  EXPECT_EQ(status.at("free_bytes"), 0);
+  EXPECT_THAT(status.at("problems").dump(), HasSubstr("the trash holds all remaining space"));
+  EXPECT_EQ(list_entries().size(), 4);
 }
 
 TEST_F(TrashApiTest, DeletedSnapshotsFreeTheirNameAndTheirShareOfTheLimit) {
