@@ -9,6 +9,7 @@
 | Writes failed although a template's old snapshot held a fifth of the cluster. | The leader knew only `snapshot_bytes`, and had to assume that the cloned snapshot held all of it. | The owner reports the snapshot-only blocks in chunks that no cloned snapshot refers to. |
 
 **A wrong guess.** Faster steps with a constant multiple did not help: with 2 clients at depth 12, the longest wait of 4 runs was 11 to 16 s, against 7 to 17 s before, because a write lost two steps in a row.
+With the doubling multiple it was 6 to 12 s in 9 runs, on a shared and overloaded host. No run had an ENOSPC, before or after.
 
 **The count carries its `snapshot_revision`.** A snapshot of a detached volume can be cloned after the last count, and the purge would then free nothing. With another revision, or from an owner of an earlier release,
 the leader uses the former lower bound. Both fields are harmless to a peer that ignores them. An exact count could justify the loss of a template for one block, so it must reach one chunk.
