@@ -26,6 +26,10 @@ constexpr size_t kHugePageBytes = 2 * kMiB;
 constexpr size_t kSegmentBytes = 32 * kMiB;
 constexpr size_t kSegmentsAhead = 2;
 constexpr Duration kPrefaultPollInterval = 20ms;
+// A process is busy if it uses kMinBusyCpuTime within kBusyPeriod, which exceeds the handshakes with 200 nodes.
+constexpr Duration kBusyPeriod = 5s;
+constexpr Duration kMinBusyCpuTime = 3s;
+constexpr Duration kBusyPollInterval = 250ms;
 
 std::atomic<bool> is_release_requested = false;
 
@@ -52,6 +56,33 @@ void discard_free_pages(std::span<char> heap, std::span<char> untouched_part) {
   mi_collect(/*force=*/true);
 }
 
+Duration read_process_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// Returns the segments that the allocator has not reached.
+std::span<char> find_untouched_part(std::span<char> heap) {
+  while (!heap.empty() && is_resident(heap.data())) heap = heap.subspan(kSegmentBytes);
+  return heap;
+}
+
+// Huge pages and prefaulting make 32 MiB resident for each event loop, and 64 MiB more. That pays only in a busy
+// process, and most gateways of a large cluster never are (journal/design/gateway-memory.md).
+void wait_until_busy(std::span<char> heap) {
+  std::span<char> untouched_part = heap;
+  while (true) {
+    const Duration start_cpu_time = read_process_cpu_time();
+    for (Duration elapsed{}; elapsed < kBusyPeriod; elapsed += kBusyPollInterval) {
+      std::this_thread::sleep_for(kBusyPollInterval);
+      if (read_process_cpu_time() - start_cpu_time >= kMinBusyCpuTime) return;
+      untouched_part = find_untouched_part(untouched_part);
+      if (is_release_requested.exchange(false)) discard_free_pages(heap, untouched_part);
+    }
+  }
+}
+
 // Each call holds the lock of the address space, so it covers one page.
 void prefault_segment(char* segment) {
   for (size_t offset = kHugePageBytes; offset < kSegmentBytes; offset += kHugePageBytes) {
@@ -63,6 +94,8 @@ void prefault_segment(char* segment) {
 // (journal/measurements/stalls.md). The first page of each segment is left to the allocator, and shows that it has
 // reached the segment.
 [[noreturn]] void maintain_heap(std::span<char> heap) {
+  wait_until_busy(heap);
+  ::madvise(heap.data(), heap.size(), MADV_HUGEPAGE);
   size_t index = 0;  // Of the next segment to prefault.
   while (true) {
     char* const awaited_segment = &heap[(std::max(index, kSegmentsAhead) - kSegmentsAhead) * kSegmentBytes];
@@ -89,7 +122,7 @@ void reserve_huge_page_heap(size_t size_bytes) {
   if (mapping == MAP_FAILED) return;
   const auto address = reinterpret_cast<uintptr_t>(mapping);
   char* start = static_cast<char*>(mapping) + (round_up(address, kAlignmentBytes) - address);
-  ::madvise(start, size_bytes, MADV_HUGEPAGE);
+  ::madvise(start, size_bytes, MADV_NOHUGEPAGE);
   mi_manage_os_memory(start, size_bytes, /*is_committed=*/true, /*is_large=*/true, /*is_zero=*/true, /*numa_node=*/-1);
   mi_option_set(mi_option_eager_commit_delay, 0);
   start_background_thread([=] { maintain_heap({start, size_bytes}); });

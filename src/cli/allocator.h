@@ -10,8 +10,9 @@ namespace strew {
 // Keeps freed pages for 2 s, since each page that is returned costs a fault when it is used again.
 void delay_page_release();
 
-// Serves the next allocations from transparent huge pages that only release_free_pages returns. A thread makes them
-// resident up to 96 MiB ahead of their use. If the address space cannot be mapped, nothing changes.
+// Serves the next allocations from pages that only release_free_pages returns. Once the process has been busy, they are
+// transparent huge pages, and a thread makes them resident up to 96 MiB ahead of their use. If the address space cannot
+// be mapped, nothing changes.
 void reserve_huge_page_heap(size_t size_bytes);
 // Keeps the first 32 MiB of each later thread out of that heap, where they would all become resident. Call it once the
 // event loops have started: the threads that resolve names, read keys or answer HTTP allocate a few KiB each.

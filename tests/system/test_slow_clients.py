@@ -58,6 +58,13 @@ def test_clients_that_stop_inside_a_payload_block_no_other_volume(cluster):
         assert find_log_events(cluster, "gateway", "nbd_stalled_client_evicted") == []
 
 
+def test_lightly_loaded_gateway_keeps_little_memory_resident(cluster):
+    handle = connect_nbd(cluster.create_volume("volume", 4 * MIB))
+    for offset in range(0, 4 * MIB, MIB):
+        handle.pwrite(os.urandom(MIB), offset)
+    assert read_memory_bytes(cluster.get_pids()["gateway0"], "RssAnon") < 80 * MIB
+
+
 def test_memory_of_unread_replies_is_bounded_and_returned(cluster):
     uri = cluster.create_volume("volume", MAX_REQUEST_BYTES)
     handle = connect_nbd(uri)

@@ -1,0 +1,31 @@
+# A gateway takes huge pages only once it is busy
+
+## Problem
+
+Every gateway made 32 MiB resident for each of its 5 event loops, and 64 MiB ahead of them, as [huge pages](../measurements/stalls.md). An idle one had 228 MB, of which it had allocated 7.
+On 253 VMs, gateways had 330 to 440 MB with 85 MB allocated. The user's mean gateway serves 190 requests a second, and gains nothing from those pages.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| No thread's first segment is in the heap | [Measured before](thousand-machines.md#the-gateways-memory): the allocator returns those pages, and a busy gateway faults them in again and again. |
+| Small pages for the first 256 MiB | Not built. The bulk threads of a busy gateway would never get huge pages. |
+| Collapse the used pages when the gateway turns busy | Not built. Each first write to a huge page can take 7 ms, under the lock of the address space. The kernel's own thread does it slowly. |
+| **Small pages on demand, until the process has used 3 s of processor time within 5 s** | Chosen. The heap still keeps its pages, so each faults once. A busy gateway then behaves as before. |
+
+A host's cores bound how many of its gateways can be that busy at once. The change is one-way, so a gateway that has been busy keeps its pages.
+
+## Measured
+
+TLS and 4 bulk threads, on 8 cores of a shared host. One run each. Anonymous resident memory of the mean gateway, in MB:
+
+| | Idle | After chunk writes to all nodes | Processor time of the start, s |
+|---|---|---|---|
+| Before: 100 gateways, 100 nodes | 228 | 233 | 0.88 |
+| After: 256 gateways, 80 nodes | 11 | 30 | 0.42 |
+
+Threads and idle processor time were left alone: 7 threads, and 0.5% of a core.
+
+**Cost.** A gateway takes small-page faults for the memory that it first uses before it turns busy. That was not timed.
+**Test:** `test_lightly_loaded_gateway_keeps_little_memory_resident`.
