@@ -269,8 +269,9 @@ Task<> Journal::send_slice(std::shared_ptr<Batch> batch, size_t attempt_index, s
   // The whole batch stays in memory while any slice is outstanding.
   member.outstanding_bytes += batch->size_bytes;
   batch->attempts[attempt_index].outstanding.set(index);
-  const auto reply = co_await services_.rpc.call(kAppendSlice, disk->address(), request,
-                                                 {.timeout = kAppendTimeout, .payload = batch->slices[index]});
+  const auto reply = co_await services_.rpc.call(
+      kAppendSlice, disk->address(), request,
+      {.timeout = kAppendTimeout, .payload = batch->slices[index], .restarts_timeout_on_progress = true});
   member.outstanding_bytes -= batch->size_bytes;
   Attempt& attempt = batch->attempts[attempt_index];
   attempt.outstanding.reset(index);

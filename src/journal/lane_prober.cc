@@ -54,20 +54,25 @@ Task<> LaneProber::refresh_switched_lanes() {
 Task<> LaneProber::run() {
   TaskScope renewals(services_.runtime);
   renewals.spawn(refresh_switched_lanes());
+  TimePoint next_full_probe_time = services_.runtime.now();
   for (uint64_t interval_index = 0;; ++interval_index) {
+    // The urgent probes between skip the members with an unanswered renewal, or they would multiply an overload.
+    const bool is_full_probe = services_.runtime.now() >= next_full_probe_time;
+    if (is_full_probe) next_full_probe_time = services_.runtime.now() + kRenewalInterval;
     const std::shared_ptr<Probe> carried = std::exchange(carried_probe_, nullptr);
     for (const std::shared_ptr<Lane>& lane : lanes_.get_all()) {
       lane->is_probe_skipped = interval_index % kIntervalsPerIdleProbe != 0 && is_idle(*lane);
       if (carried != nullptr && carried->lane == lane && carried->accepted.all()) {
         services_.runtime.count_event("journal.probe_carried");
       } else if (!lane->is_probe_skipped) {
-        renewals.spawn(probe_lane(lane));
+        renewals.spawn(probe_lane(lane, is_full_probe ? UINT32_MAX : 1));
       }
     }
     if (!lanes_.has_unexpired_lease() || !lanes_.get_active()->has_write_quorum()) {
       co_await sleep_for(kUrgentRenewalInterval);
       continue;
     }
+    next_full_probe_time = services_.runtime.now();
     co_await sleep_for(kRenewalInterval - kOfferPeriod);
     is_probe_offered_ = true;
     co_await sleep_for(kOfferPeriod);
@@ -108,8 +113,10 @@ Task<> LaneProber::probe_lane(std::shared_ptr<Lane> lane, uint32_t max_outstandi
       if (disk == nullptr) co_return;
       const wire::RenewLeaseRequest request = make_renewal(probe, index);
       ++member.outstanding_renewal_count;
-      const auto reply =
-          co_await services_.rpc.call(kRenewLease, disk->address(), request, {.timeout = kRenewalTimeout});
+      const auto reply = co_await services_.rpc.call(kRenewLease, disk->address(), request,
+                                                     {.timeout = kRenewalTimeout,
+                                                      .restarts_timeout_on_progress = true,
+                                                      .progress_time = lanes_.get_renewal_progress_time()});
       --member.outstanding_renewal_count;
       if (reply) {
         record_acceptance(probe, index, request, reply->body);

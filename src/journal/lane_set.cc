@@ -115,7 +115,7 @@ bool LaneSet::is_isolated() const {
     const wire::DiskInfo* disk = member.find_disk(services_.view);
     return disk != nullptr && disk->state() == wire::DISK_UP;
   };
-  return services_.runtime.now() > lease_expiry_ + kLeaseDuration &&
+  return services_.runtime.now() > std::max(lease_expiry_, renewal_progress_time_.load()) + kLeaseDuration &&
          static_cast<size_t>(std::ranges::count_if(active_->members, is_up)) >= kLeaseQuorum;
 }
 

@@ -6,6 +6,7 @@
 // - The truncation watermark never decreases, and a fenced journal stays fenced.
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -53,7 +54,10 @@ class LaneSet {
   // True if 10 members of one lane have recently answered. Health does not show that, because a new lane starts
   // healthy.
   bool has_reached_write_quorum() const { return services_.runtime.now() < write_quorum_time_ + kLeaseDuration; }
-  // True if the lease has long expired although the controller shows enough of the active lane's disks as up.
+  // For CallOptions::progress_time of the renewals.
+  std::atomic<TimePoint>* get_renewal_progress_time() { return &renewal_progress_time_; }
+  // True if the lease has long expired, and no renewal is waiting in a queue that advances, although the controller
+  // shows enough of the active lane's disks as up.
   bool is_isolated() const;
   Event& get_fenced_event() { return fenced_; }
   void fence();
@@ -94,6 +98,7 @@ class LaneSet {
   uint64_t reopened_end_sequence_ = 0;
   TimePoint lease_expiry_ = services_.runtime.now();
   TimePoint write_quorum_time_ = services_.runtime.now();
+  std::atomic<TimePoint> renewal_progress_time_ = TimePoint::min();
   Event fenced_;
   Condition switched_;
 };

@@ -103,7 +103,8 @@ void ControllerClient::delay_next_calls(RequestClass request_class) {
 Task<> ControllerClient::probe_peer(Peer& peer) {
   for (Executor& executor = co_await get_executor();;) {
     co_await peer.timed_out.wait(executor.now() + kProbeInterval);
-    if (co_await rpc_.call(kProbeController, peer.address, {}, {.timeout = kProbeTimeout})) {
+    if (co_await rpc_.call(kProbeController, peer.address, {},
+                           {.timeout = kProbeTimeout, .restarts_timeout_on_progress = true})) {
       peer.timed_out.reset();
     } else {
       co_await sleep_for(kProbeRetryDelay);

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -23,6 +24,26 @@ constexpr size_t kMaxResendDebt = 1024 * kCreditsPerResend;
 // Without a bound, the handshakes of a starting cluster share the processors until all of them time out.
 constexpr size_t kMaxTlsHandshakesPerThread = 2;
 
+// A peer that works sends a frame every second. If several connections resume after a longer silence, the cause is on
+// this host or its link, such as TCP's backoff after losses. New connections and resent requests would only add to it.
+class CongestionDetector {
+ public:
+  static constexpr Duration kMinSilence = 1500ms;
+  static constexpr int kReceiveTimeoutFactor = 3;
+
+  void record_resumption(TimePoint now) {
+    std::shift_left(resumption_times_.begin(), resumption_times_.end(), 1);
+    resumption_times_.back() = now;
+  }
+  bool is_congested(TimePoint now) const { return now - kPeriod < resumption_times_.front(); }
+
+ private:
+  static constexpr Duration kPeriod = 5s;
+
+  // A node has at most 2 connections from one thread, so one paused node is no evidence.
+  std::array<TimePoint, 3> resumption_times_{TimePoint::min(), TimePoint::min(), TimePoint::min()};
+};
+
 struct Connection;
 
 struct PendingCall : ListHook {
@@ -40,6 +61,7 @@ struct PendingCall : ListHook {
   std::unique_ptr<FairOrder::Ticket> response_ticket;
   bool is_leader_call = false;
   bool is_cross_cluster = false;
+  bool restarts_timeout_in_handshake = false;
   bool was_connection_reset = false;
   std::optional<Result<BufferChain>> result;
   Condition advanced;
@@ -58,6 +80,7 @@ struct Connection {
 
   Result<> handle_frame(Frame& frame);
   void deliver_answer(PendingCall& call, Result<BufferChain> answer);
+  void record_answer(uint32_t call_id);
   void cancel_call(uint32_t call_id);
   void fail_calls(const Error& error);
 
@@ -72,6 +95,8 @@ struct Connection {
   bool needs_cluster_key = false;    // It has had a call that no gateway serves.
   uint64_t call_count = 0;
   uint64_t unanswered_count = 0;  // Includes calls that timed out or were cancelled.
+  std::optional<uint32_t> newest_answered_id;
+  TimePoint answer_time = TimePoint::min();
   Condition call_started;
   absl::flat_hash_map<uint32_t, PendingCall*> calls_by_id;
   IntrusiveList<PendingCall> calls_by_age;
@@ -116,6 +141,7 @@ Result<> Connection::handle_frame(Frame& frame) {
     return stream.get_pacer().accept_offer(header, call->flow, std::move(call->response_ticket));
   }
   --unanswered_count;
+  record_answer(header.call_id);
   if (call == nullptr) {
     if (frame.is_offer()) stream.append_notice(FrameType::kCancel, header.call_id);
   } else if (header.type == FrameType::kError) {
@@ -126,6 +152,14 @@ Result<> Connection::handle_frame(Frame& frame) {
     deliver_answer(*call, std::move(frame.payload));
   }
   return {};
+}
+
+// Call IDs wrap around.
+bool is_later_call(uint32_t call_id, uint32_t other_id) { return static_cast<int32_t>(call_id - other_id) > 0; }
+
+void Connection::record_answer(uint32_t call_id) {
+  if (!newest_answered_id || is_later_call(call_id, *newest_answered_id)) newest_answered_id = call_id;
+  answer_time = executor.now();
 }
 
 // The server has checked the IDs too, but either one may have changed since the request was sent.
@@ -179,21 +213,40 @@ struct RpcClient::State {
     ConnectionKey key;
   };
 
-  Task<Result<KeyedSocket>> open_socket(const std::string& address, Channel channel) {
+  Task<Result<KeyedSocket>> open_socket(const std::string& address, Channel channel,
+                                        std::shared_ptr<std::atomic<bool>> is_proven) {
     Thread& thread =
         Executor::get_current_thread_index() == 0 ? runtime.choose_bulk_thread() : runtime.get_current_thread();
     const TimePoint deadline = runtime.now() + settings.handshake_timeout;
-    return thread.run([this, address, channel, deadline]() -> Task<Result<KeyedSocket>> {
-      std::shared_ptr<Semaphore>& slots = tls_slots[Executor::get_current_thread_index()];
-      if (slots == nullptr) slots = std::make_shared<Semaphore>(kMaxTlsHandshakesPerThread);
-      const HandshakeLimits limits{deadline, settings.handshake_timeout, slots};
+    return thread.run([this, address, channel, deadline, is_proven]() -> Task<Result<KeyedSocket>> {
+      const HandshakeLimits limits = tls_slots.make_limits(deadline, is_proven);
       CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket,
                           co_await await_with_deadline(runtime.connect(address), deadline));
       CO_ASSIGN_OR_RETURN(const ConnectionKey connection_key,
                           co_await authenticate_as_client(runtime, socket, key, channel, limits, peer_key_source));
+      ++handshake_count;
       co_await socket->release_thread();
       co_return KeyedSocket{std::move(socket), connection_key};
     });
+  }
+
+  // A peer that has proved its key is alive, and the connection then only waits for its turn.
+  Task<> report_handshake_progress(Connection& connection, std::shared_ptr<std::atomic<bool>> is_proven) {
+    while (true) {
+      const uint64_t previous_count = handshake_count;
+      co_await sleep_for(settings.keepalive_interval);
+      if (!*is_proven || handshake_count == previous_count) continue;
+      for (PendingCall& call : connection.calls_by_age) {
+        if (call.restarts_timeout_in_handshake) call.advanced.notify_all();
+      }
+    }
+  }
+
+  Task<Result<KeyedSocket>> establish_connection(Connection& connection, const std::string& address, Channel channel) {
+    const auto is_proven = std::make_shared<std::atomic<bool>>(false);
+    TaskScope reporter(connection.executor);
+    reporter.spawn(report_handshake_progress(connection, is_proven));
+    co_return co_await open_socket(address, channel, is_proven);
   }
 
   // Returns false after idle_timeout without a call.
@@ -207,10 +260,22 @@ struct RpcClient::State {
     co_return connection.call_count != call_count;
   }
 
+  bool is_congested() const {
+    return congestion_detectors[Executor::get_current_thread_index()].is_congested(runtime.now());
+  }
+
+  // For CallOptions::restarts_timeout_on_progress. Returns TimePoint::min() if a later call has been answered.
+  TimePoint find_progress_time(const Connection& connection, uint32_t call_id) const {
+    if (connection.newest_answered_id && is_later_call(*connection.newest_answered_id, call_id))
+      return TimePoint::min();
+    return connection.key && is_congested() ? runtime.now() : connection.answer_time;
+  }
+
   // Counts intervals instead of reading the clock, so that a pause of this process does not count against the peer.
   Task<> close_when_unresponsive_or_idle(Connection& connection) {
     Duration time_without_bytes{};
-    while (time_without_bytes < settings.receive_timeout) {
+    while (time_without_bytes <
+           settings.receive_timeout * (is_congested() ? CongestionDetector::kReceiveTimeoutFactor : 1)) {
       if (connection.unanswered_count == 0) {
         if (!co_await wait_for_call(connection)) {
           connection.stream.close({ErrorCode::kClosed, "the connection is idle"});
@@ -223,9 +288,12 @@ struct RpcClient::State {
       if (connection.stream.get_pacer().has_transfers() && !connection.stream.is_sending()) {
         connection.stream.append_notice(FrameType::kKeepalive);
       }
-      time_without_bytes = connection.stream.get_received_bytes() == received_bytes
-                               ? time_without_bytes + settings.keepalive_interval
-                               : 0s;
+      if (connection.stream.get_received_bytes() == received_bytes) {
+        time_without_bytes += settings.keepalive_interval;
+      } else if (std::exchange(time_without_bytes, 0s) >= CongestionDetector::kMinSilence) {
+        runtime.count_event("rpc.silent_connection_resumed");
+        congestion_detectors[Executor::get_current_thread_index()].record_resumption(runtime.now());
+      }
     }
     runtime.count_event("rpc.unresponsive_connection_closed");
     connection.stream.close(
@@ -249,7 +317,7 @@ struct RpcClient::State {
       if (find_connection(address, channel) == &connection) pool.erase(address);
     });
 
-    auto socket = co_await open_socket(address, channel);
+    auto socket = co_await establish_connection(connection, address, channel);
     if (socket && socket->key.peer_id != GatewayKeyId{} && connection.needs_cluster_key) {
       socket = make_error(ErrorCode::kUnauthenticated, "it has only a gateway key");
     }
@@ -312,7 +380,9 @@ struct RpcClient::State {
   // Shared by all connections, because the payload pacer orders responses by it.
   std::atomic<uint32_t> next_call_id = 0;
   std::array<size_t, kMaxThreadCount> resend_debts{};
-  std::array<std::shared_ptr<Semaphore>, kMaxThreadCount> tls_slots;
+  std::array<CongestionDetector, kMaxThreadCount> congestion_detectors;
+  TlsSlotTable tls_slots{kMaxTlsHandshakesPerThread};
+  std::atomic<uint64_t> handshake_count = 0;               // Of those that have succeeded.
   absl::flat_hash_map<std::string, size_t> address_ranks;  // In the order of their first get_bulk_thread.
   TaskScope scope;
 };
@@ -402,14 +472,22 @@ Task<Result<BufferChain>> RpcClient::call_untyped(uint16_t method_number, const 
     call.flow = options.flow;
     call.is_leader_call = options.is_leader_call;
     call.is_cross_cluster = options.is_cross_cluster;
+    call.restarts_timeout_in_handshake = options.restarts_timeout_on_progress || channel != Channel::kForeground;
     if (header.is_bulk && options.response_bytes > 0) {
       call.response_ticket = connection->stream.get_pacer().create_ingress_ticket(options.flow, options.response_bytes);
     }
-    while (true) {
-      const TimePoint now = state_->runtime.now();
-      const bool has_advanced = co_await call.advanced.wait(now + std::min(options.timeout, kNoDeadline - now));
-      if (!has_advanced || call.result) break;
-      if (options.progress_time != nullptr) *options.progress_time = state_->runtime.now();
+    for (TimePoint start_time = state_->runtime.now();;) {
+      const bool has_advanced =
+          co_await call.advanced.wait(start_time + std::min(options.timeout, kNoDeadline - start_time));
+      if (call.result) break;
+      if (has_advanced) {
+        start_time = state_->runtime.now();
+      } else {
+        const TimePoint progress_time = state_->find_progress_time(*connection, header.call_id);
+        if (!options.restarts_timeout_on_progress || progress_time <= start_time) break;
+        start_time = progress_time;
+      }
+      if (options.progress_time != nullptr) *options.progress_time = start_time;
     }
     if (!call.result) {
       co_return make_error(ErrorCode::kTimeout, "RPC method {} got no answer within {} s", method_number,

@@ -15,7 +15,8 @@
 namespace strew {
 
 struct CallOptions {
-  // Off the foreground channel, it restarts whenever the server reports that the call's queue has advanced.
+  // Off the foreground channel, it restarts whenever the server reports that the call's queue has advanced, and while
+  // the connection waits behind TLS handshakes that succeed.
   Duration timeout = 5s;
   Channel channel = Channel::kForeground;
   BufferChain payload;
@@ -28,6 +29,10 @@ struct CallOptions {
   size_t response_bytes = 0;
   // Allows one more attempt if the connection is reset.
   bool is_idempotent = false;
+  // For the foreground channel. The timeout restarts while the connection waits behind TLS handshakes that succeed, and
+  // with each answer to an earlier call on it, until a later call is answered. So a backlog alone does not fail the
+  // call.
+  bool restarts_timeout_on_progress = false;
   // If not null, it is set whenever the timeout restarts. Not for Channel::kBackground, whose calls change threads.
   std::atomic<TimePoint>* progress_time = nullptr;
   bool is_payload_ciphertext = false;  // As in Message.

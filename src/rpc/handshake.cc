@@ -28,10 +28,6 @@ constexpr size_t kProofBytes = sizeof(Secret);
 constexpr char kTlsIdentity[] = "strew";
 // A peer that stops within its TLS handshake delays the connections to others by no more than this.
 constexpr Duration kTlsSlotTimeout = 1s;
-// A client may still be waiting for a slot of its own.
-constexpr Duration kServerTlsSlotTimeout = 100ms;
-// Below the client's timeout, so that an overloaded server computes no keys for clients that have given up.
-constexpr Duration kServerTlsQueueTimeout = 2s;
 
 Task<Result<Buffer>> receive_exactly(Socket& socket, size_t size) {
   const Buffer buffer = Buffer::allocate(size);
@@ -134,9 +130,8 @@ Result<> check_proof(const Buffer& actual, const Secret& expected) {
                     "authentication failed: the peer has a different cluster key, or a gateway key is revoked");
 }
 
-TlsSocket& wrap_in_tls(Runtime& runtime, std::unique_ptr<Socket>& socket, const Greetings& greetings) {
+TlsSocket& wrap_in_tls(std::unique_ptr<Socket>& socket, const Greetings& greetings) {
   static const TlsContext context = TlsContext::create_without_certificate();
-  runtime.count_event("rpc.tls_started");
   socket = std::make_unique<TlsSocket>(std::move(socket), context);
   auto& tls_socket = static_cast<TlsSocket&>(*socket);
   if (!greetings.has_flag(kRequiresDoubleEncryption)) tls_socket.allow_integrity_only_records();
@@ -201,9 +196,38 @@ Task<Result<Greetings>> exchange_proofs_as_server(Runtime& runtime, Socket* sock
 
 Task<> hold_tls_slot(Semaphore::Permit /*permit*/, Duration timeout) { co_await sleep_for(timeout); }
 
-Task<Result<Semaphore::Permit>> acquire_tls_slot(Semaphore& slots) { co_return co_await slots.acquire(); }
+// The key agreement takes milliseconds. With one in each iteration of the loop, it delays neither the proofs of other
+// clients nor the thread's established connections by more than that.
+Task<Result<>> run_server_tls_handshake(Runtime& runtime, std::unique_ptr<Socket>& socket, const Greetings& greetings,
+                                        Semaphore* slots) {
+  TlsSocket& tls_socket = wrap_in_tls(socket, greetings);
+  CO_RETURN_IF_ERROR(co_await tls_socket.receive_handshake_input());
+  if (slots != nullptr) {
+    const Semaphore::Permit permit = co_await slots->acquire();
+    if (tls_socket.get_peer_state() != PeerState::kConnected) {
+      runtime.count_event("rpc.handshake_shed");
+      co_return make_error(ErrorCode::kClosed, "the client closed the connection before its TLS handshake");
+    }
+    co_await yield_to_io();
+  }
+  runtime.count_event("rpc.tls_started");
+  co_return co_await tls_socket.handshake_as_server(
+      [tls_key = greetings.derive_value("tls")](std::string_view /*identity*/) { return tls_key; });
+}
 
 }  // namespace
+
+HandshakeLimits TlsSlotTable::make_limits(TimePoint proof_deadline, std::shared_ptr<std::atomic<bool>> is_proven) {
+  HandshakeLimits& own = limits_[Executor::get_current_thread_index()];
+  if (own.tls_slots == nullptr) {
+    own.tls_slots = std::make_shared<Semaphore>(slot_count_);
+    own.foreground_tls_slots = std::make_shared<Semaphore>(slot_count_);
+  }
+  HandshakeLimits limits = own;
+  limits.proof_deadline = proof_deadline;
+  limits.is_proven = std::move(is_proven);
+  return limits;
+}
 
 Task<Result<PeerVersions>> read_peer_versions(Runtime& runtime, std::string address) {
   CO_ASSIGN_OR_RETURN(const std::unique_ptr<Socket> socket, co_await runtime.connect(std::move(address)));
@@ -228,13 +252,15 @@ Task<Result<ConnectionKey>> authenticate_as_client(Runtime& runtime, std::unique
       const Greetings greetings,
       co_await await_with_deadline(exchange_proofs_as_client(runtime, socket.get(), key, channel, fetch_peer_key),
                                    limits.proof_deadline));
+  if (limits.is_proven != nullptr) *limits.is_proven = true;
   if (!greetings.has_flag(kRequiresTls)) co_return greetings.key;
   TaskScope slot(co_await get_executor());
-  if (limits.tls_slots != nullptr) slot.spawn(hold_tls_slot(co_await limits.tls_slots->acquire(), kTlsSlotTimeout));
+  if (Semaphore* slots = limits.find_tls_slots(channel))
+    slot.spawn(hold_tls_slot(co_await slots->acquire(), kTlsSlotTimeout));
   const Secret tls_key = greetings.derive_value("tls");
-  CO_RETURN_IF_ERROR(
-      co_await await_with_deadline(wrap_in_tls(runtime, socket, greetings).handshake_as_client(kTlsIdentity, tls_key),
-                                   runtime.now() + limits.tls_timeout));
+  runtime.count_event("rpc.tls_started");
+  CO_RETURN_IF_ERROR(co_await await_with_deadline(
+      wrap_in_tls(socket, greetings).handshake_as_client(kTlsIdentity, tls_key), runtime.now() + limits.tls_timeout));
   co_return greetings.key;
 }
 
@@ -246,19 +272,9 @@ Task<Result<AuthenticatedClient>> authenticate_as_server(Runtime& runtime, std::
   const AuthenticatedClient client{static_cast<Channel>(greetings.client.data()[kChannelOffset]), greetings.key};
   if (limits.is_proven != nullptr) *limits.is_proven = true;
   if (!greetings.has_flag(kRequiresTls)) co_return client;
-  TaskScope slot(co_await get_executor());
-  if (limits.tls_slots != nullptr) {
-    Result<Semaphore::Permit> permit =
-        co_await await_with_deadline(acquire_tls_slot(*limits.tls_slots), runtime.now() + kServerTlsQueueTimeout);
-    if (!permit) {
-      runtime.count_event("rpc.handshake_shed");
-      co_return make_error(ErrorCode::kBusy, "too many TLS handshakes are waiting");
-    }
-    slot.spawn(hold_tls_slot(std::move(*permit), kServerTlsSlotTimeout));
-  }
-  const auto find_key = [tls_key = greetings.derive_value("tls")](std::string_view /*identity*/) { return tls_key; };
-  CO_RETURN_IF_ERROR(co_await await_with_deadline(wrap_in_tls(runtime, socket, greetings).handshake_as_server(find_key),
-                                                  runtime.now() + limits.tls_timeout));
+  CO_RETURN_IF_ERROR(co_await await_with_deadline(
+      run_server_tls_handshake(runtime, socket, greetings, limits.find_tls_slots(client.channel)),
+      runtime.now() + limits.tls_timeout));
   co_return client;
 }
 

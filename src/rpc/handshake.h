@@ -8,10 +8,14 @@
 // - Peers connect only if they have a cluster version in common.
 #pragma once
 
+#include <array>
+#include <atomic>
+
 #include "rpc/frame.h"
 #include "rpc/message.h"
 #include "runtime/runtime.h"
 #include "runtime/sync.h"
+#include "runtime/thread_index.h"
 
 namespace strew {
 
@@ -28,12 +32,33 @@ Task<Result<PeerVersions>> read_peer_versions(Runtime& runtime, std::string addr
 
 struct HandshakeLimits {
   TimePoint proof_deadline = kNoDeadline;
-  // A client counts it from when it has a slot. A server's includes that wait, which costs it no processor time.
-  Duration tls_timeout = 30s;
-  // Bounds the concurrent TLS handshakes. Only a peer that has just proved its key takes a slot. Null for no bound.
+  // A client counts it from when it has a slot, and it includes the server's queue. A server's includes both waits. It
+  // is long because the peer has just proved its key, and a new attempt would repeat the work and lengthen the queues.
+  Duration tls_timeout = 2min;
+  // Bounds a client's concurrent TLS handshakes, and those that a server starts in one iteration of its loop. Only a
+  // peer that has just proved its key takes a slot. Null for no bound.
   std::shared_ptr<Semaphore> tls_slots;
-  // A server sets it once the client has proved its key. May be null.
+  // It is set once the peer has proved its key. May be null.
   std::shared_ptr<std::atomic<bool>> is_proven;
+  // Replaces tls_slots for Channel::kForeground, so that a lease does not wait for the connections of large writes.
+  std::shared_ptr<Semaphore> foreground_tls_slots;
+
+  Semaphore* find_tls_slots(Channel channel) const {
+    return (channel == Channel::kForeground && foreground_tls_slots ? foreground_tls_slots : tls_slots).get();
+  }
+};
+
+// The slots of one client or server. Each thread has its own.
+class TlsSlotTable {
+ public:
+  explicit TlsSlotTable(size_t slot_count) : slot_count_(slot_count) {}
+
+  // With the slots of the calling thread.
+  HandshakeLimits make_limits(TimePoint proof_deadline, std::shared_ptr<std::atomic<bool>> is_proven);
+
+ private:
+  size_t slot_count_;
+  std::array<HandshakeLimits, kMaxThreadCount> limits_;
 };
 
 // Returns derive_peer_key for the server's gateway key, which a client with a gateway key cannot compute itself.

@@ -8,8 +8,6 @@ namespace {
 
 constexpr Duration kAcceptBackoff = 100ms;
 constexpr Duration kMinLogInterval = 100ms;
-// With P-384 they take 130 ms, by which they delay each step of the cheap proofs of the other clients.
-constexpr size_t kMaxServerTlsHandshakesPerThread = 32;
 
 }  // namespace
 
@@ -86,11 +84,8 @@ Task<Result<RpcServer::AuthenticatedSocket>> RpcServer::authenticate_client(std:
   scope.spawn([&]() -> Task<> {
     result = co_await runtime_.choose_bulk_thread().run(
         [this, is_proven, owned = std::move(socket)]() mutable -> Task<Result<AuthenticatedSocket>> {
-          std::shared_ptr<Semaphore>& slots = tls_slots_[Executor::get_current_thread_index()];
-          if (slots == nullptr) slots = std::make_shared<Semaphore>(kMaxServerTlsHandshakesPerThread);
-          const HandshakeLimits limits{.proof_deadline = runtime_.now() + settings_.handshake_timeout,
-                                       .tls_slots = slots,
-                                       .is_proven = is_proven};
+          const HandshakeLimits limits =
+              tls_slots_.make_limits(runtime_.now() + settings_.handshake_timeout, is_proven);
           CO_ASSIGN_OR_RETURN(const AuthenticatedClient client,
                               co_await authenticate_as_server(runtime_, owned, key_, limits));
           co_await owned->release_thread();

@@ -14,6 +14,7 @@
 #include <string>
 #include <type_traits>
 
+#include "rpc/handshake.h"
 #include "rpc/message.h"
 #include "rpc/server_call.h"
 #include "rpc/settings.h"
@@ -128,7 +129,7 @@ class RpcServer {
   std::map<uint16_t, Dispatcher> dispatchers_;
   std::set<uint16_t> cross_cluster_methods_;
   std::map<uint64_t, PendingHandshake> handshakes_;  // By age.
-  std::array<std::shared_ptr<Semaphore>, kMaxThreadCount> tls_slots_;
+  TlsSlotTable tls_slots_{/*slot_count=*/1};
   uint64_t next_handshake_id_ = 0;
   size_t bulk_connection_count_ = 0;
   size_t foreground_connection_count_ = 0;

@@ -133,6 +133,12 @@ Task<Result<>> TlsSocket::handshake_as_server(KeyLookup find_key) {
   return run_handshake();
 }
 
+Task<Result<>> TlsSocket::receive_handshake_input() {
+  CO_ASSIGN_OR_RETURN(Buffer received, co_await transport_->receive_buffer(kMinInputBytes));
+  input_.append(std::move(received));
+  co_return {};
+}
+
 Task<Result<>> TlsSocket::run_handshake() {
   TrafficSecrets secrets;
   SSL_set_app_data(ssl_.get(), &secrets);
@@ -147,8 +153,7 @@ Task<Result<>> TlsSocket::run_handshake() {
     }
     if (!output_.empty()) CO_RETURN_IF_ERROR(co_await transport_->send(std::exchange(output_, {})));
     if (status == 1) break;
-    CO_ASSIGN_OR_RETURN(Buffer received, co_await transport_->receive_buffer(kMinInputBytes));
-    input_.append(std::move(received));
+    CO_RETURN_IF_ERROR(co_await receive_handshake_input());
   }
   // A client may offer any identity, and then authenticate with a certificate instead.
   if (X509* certificate = SSL_get1_peer_certificate(ssl_.get())) {

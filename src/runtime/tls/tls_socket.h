@@ -40,6 +40,8 @@ class TlsSocket final : public Socket {
   // Before the handshake. Requires that the peer is a TlsSocket that does the same, on a processor with AES-NI.
   void allow_integrity_only_records() { allows_integrity_only_records_ = true; }
 
+  // Before the handshake. Receives more of the peer's bytes, and computes nothing.
+  Task<Result<>> receive_handshake_input();
   // One of these must succeed before any other call. They return kUnauthenticated if TLS fails.
   Task<Result<>> handshake_as_client(std::string identity, Secret key);
   Task<Result<>> handshake_as_server(KeyLookup find_key);

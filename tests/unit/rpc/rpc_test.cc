@@ -265,22 +265,24 @@ TEST_F(RpcTest, ClientThatHasProvedItsKeyIsNotEvictedFromItsTlsHandshake) {
   EXPECT_EQ(simulator.get_event_count("rpc.handshake_evicted"), 0);
 }
 
-TEST_F(RpcTest, ServerShedsATlsHandshakeBeforeItsClientTimesOut) {
+TEST_F(RpcTest, ServerComputesNoKeysForAClientThatHasGivenUp) {
   ClusterKey key = kKey;
   key.encryption = Encryption::kAlways;
   const std::unique_ptr<Listener> listener = server_process.listen(kAddress).value();
-  RpcClient client(client_process, key);
-  TaskScope calls(client_process);
-  calls.spawn(client.call(kEcho, server_address, text_request));
+  client_process.spawn([&]() -> Task<> {
+    std::unique_ptr<Socket> socket = (co_await client_process.connect(kAddress)).value();
+    const auto result =
+        co_await authenticate_as_client(client_process, socket, key, Channel::kBulk, {.tls_timeout = 3s});
+    EXPECT_TRUE(has_error(result, ErrorCode::kTimeout));
+  });
   std::unique_ptr<Socket> socket = server_process.run(listener->accept()).value();
   const HandshakeLimits limits{.tls_slots = std::make_shared<Semaphore>(1)};
   server_process.spawn([slots = limits.tls_slots]() -> Task<> {
     const Semaphore::Permit permit = co_await slots->acquire();
-    co_await sleep_until(kNoDeadline);
+    co_await sleep_for(4s);
   });
   EXPECT_TRUE(
-      has_error(server_process.run(authenticate_as_server(server_process, socket, key, limits)), ErrorCode::kBusy));
-  EXPECT_LT(simulator.get_time(), RpcSettings().handshake_timeout);
+      has_error(server_process.run(authenticate_as_server(server_process, socket, key, limits)), ErrorCode::kClosed));
   EXPECT_EQ(server_process.get_event_count("rpc.tls_started"), 0);
 }
 
