@@ -14,6 +14,9 @@ constexpr size_t kMaxRoundsInFlight = 4;
 constexpr uint32_t kMaxOutstandingReadRenewals = 2 * kMaxRoundsInFlight;
 constexpr Duration kMinHedgeDelay = 1ms;
 constexpr Duration kMaxHedgeDelay = 20ms;
+// If nearly all recent rounds have taken kMaxHedgeDelay, the cause is no single member, and hedges only add load.
+constexpr Duration kMinBacklogLatency = kMaxHedgeDelay * 9 / 10;
+constexpr Duration kBacklogHedgeDelay = 250ms;
 constexpr Duration kMaxAppendWait = 2ms;
 // More unsent bytes may be a backlog, and not the requests of this loop iteration.
 constexpr size_t kMaxSharedPacketBytes = kKiB;
@@ -49,7 +52,10 @@ Task<> ConfirmationSender::obtain_confirmation(uint64_t number, TaskScope& renew
     round = start_round();
     for (size_t count = barrier_.get_quorum(); count > 0; --count) renewals.spawn(send_renewal(round));
   }
-  co_await barrier_.wait_for_round(number, start_time + std::clamp(3 * mean_latency_, kMinHedgeDelay, kMaxHedgeDelay));
+  const Duration hedge_delay = mean_latency_ >= kMinBacklogLatency
+                                   ? kBacklogHedgeDelay
+                                   : std::clamp(3 * mean_latency_, kMinHedgeDelay, kMaxHedgeDelay);
+  co_await barrier_.wait_for_round(number, start_time + hedge_delay);
   mean_latency_ += (std::min(runtime.now() - start_time, kMaxHedgeDelay) - mean_latency_) / 16;
   if (barrier_.is_confirmed(number)) co_return;
 
