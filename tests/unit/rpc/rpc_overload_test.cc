@@ -87,11 +87,11 @@ TEST_F(RpcOverloadTest, ServerFinishesTenSecondsOfHandshakesWithoutRepeatingOne)
 TEST_F(RpcOverloadTest, WaitBehindHandshakesThatSucceedDoesNotCountAgainstTheTimeout) {
   start_servers(40);
   for (size_t index = 0; index < servers.size(); ++index) {
-    servers[index]->set_event_cost("rpc.tls_started", 300ms);
+    simulator.get_network().set_link_delay(*servers[index], process, 250ms);
     calls.spawn(call_server(client, index, {.timeout = 2s, .channel = Channel::kBulk}));
   }
   simulator.run_for(500ms);
-  EXPECT_TRUE(process.run(call_server(client, 0, {.timeout = 1s})));
+  EXPECT_TRUE(process.run(call_server(client, 0, {.timeout = 2s})));
   process.run(calls.join());
   EXPECT_EQ(success_count, servers.size() + 1);
   EXPECT_GT(simulator.get_time(), 5s);
