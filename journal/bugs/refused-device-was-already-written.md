@@ -17,7 +17,7 @@
 Asking the controller whether another machine has the disk was rejected. It needs a new message, a leader may need that disk before it can answer, and it does not see a machine that is only cut off from it.
 
 **What remains.** Disks must open while no controller answers. So a disk in the node's arguments gets its crash recovery, and format version 3, before a controller can refuse it as foreign or in use.
-The observation also misses a user that is paused or has not registered. `DiskOfAnotherClusterInTheArgumentsIsRefusedUnchanged` is expected to fail.
+[A later fix](argument-device-was-written-before-its-refusal.md) covers most of that.
 
 **Cost.** `disk add` of a disk that has moved from another machine takes 6 s longer.
 

@@ -69,6 +69,7 @@ Task<Result<>> Disk::identify_device() {
   if (!has_superblock) CO_RETURN_IF_ERROR(co_await format_device());
   CO_ASSIGN_OR_RETURN(Admission admission, check_admission_(*this, stores_->superblock.get()));
   is_admitted_ = true;
+  node_hash_ = admission.node_hash;
   clear_failure();
   for (const Disk* predecessor : admission.predecessors) {
     reopen_count_ = std::max(reopen_count_, predecessor->reopen_count_ + 1);
@@ -108,21 +109,41 @@ Task<Result<>> Disk::wait_for_exclusive_use(Admission admission) {
     return predecessor->is_registered_ && superblock.update_count <= known->update_count + 1;
   };
   const bool was_registered = std::ranges::any_of(admission.predecessors, &Disk::is_registered_);
-  if (superblock.disk_id == DiskId{} || !(admission.is_new_device || was_registered) ||
-      std::ranges::any_of(admission.predecessors, is_last_writer)) {
-    co_return stores_->io.get_status();
-  }
+  const bool may_be_in_use = has_other_node_hash() || ((admission.is_new_device || was_registered) &&
+                                                       std::ranges::none_of(admission.predecessors, is_last_writer));
+  CO_RETURN_IF_ERROR(stores_->io.get_status());
+  if (superblock.disk_id == DiskId{} || !may_be_in_use) co_return {};
+  co_return co_await observe_superblock();
+}
+
+bool Disk::has_other_node_hash() const {
+  const uint64_t node_hash = stores_->superblock.get().node_hash;
+  return node_hash != 0 && node_hash != node_hash_;
+}
+
+// Heartbeats name the disk meanwhile, so that the leader recognizes a renamed machine and a concurrent opening.
+Task<Result<>> Disk::observe_superblock() {
+  const Superblock& superblock = stores_->superblock.get();
   const uint64_t update_count = superblock.update_count;
+  has_identity_ = true;
+  start_generation_ = superblock.generation;
   co_await sleep_for(kObservedGenerationCount * settings_.generation_interval);
   CO_RETURN_IF_ERROR(co_await stores_->superblock.reload());
-  if (superblock.update_count <= update_count) co_return {};
-  co_return make_error(ErrorCode::kConflict, "disk {} is in use: another process updates its superblock",
-                       superblock.disk_id);
+  CO_RETURN_IF_ERROR(stores_->io.get_status());
+  if (superblock.update_count <= update_count && !is_contested_) co_return {};
+  has_identity_ = false;
+  co_return make_error(ErrorCode::kConflict, "disk {} is in use: {}", superblock.disk_id,
+                       is_contested_ ? "another machine is opening it" : "another process updates its superblock");
 }
 
 Task<Result<>> Disk::open_stores(size_t disk_index) {
   const TimePoint start_time = runtime_.now();
   CO_RETURN_IF_ERROR(co_await stores_->superblock.repair_copies());
+  // From now on the former node observes the disk before it writes.
+  if (has_other_node_hash()) {
+    CO_RETURN_IF_ERROR(
+        co_await stores_->superblock.update([this](Superblock& superblock) { superblock.node_hash = node_hash_; }));
+  }
   CO_RETURN_IF_ERROR(co_await stores_->catalog.open(disk_index));
   CO_RETURN_IF_ERROR(co_await stores_->control_log.open());
   CO_RETURN_IF_ERROR(co_await stores_->lanes.open(path_, stores_->superblock.get().uuid));
@@ -171,6 +192,7 @@ Task<Result<>> Disk::advance_generation() {
     superblock.cluster_id_size = assignment_.cluster_id.size();
     std::ranges::copy(to_bytes(assignment_.cluster_id), superblock.cluster_id.begin());
     superblock.disk_id = assignment_.disk_id;
+    superblock.node_hash = node_hash_;
     superblock.incarnation = std::max(superblock.incarnation, assignment_.incarnation);
     superblock.generation = std::max(superblock.generation, assignment_.min_generation) + 1;
     superblock.control_version = std::max(superblock.control_version, assignment_.control_version);

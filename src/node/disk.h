@@ -30,6 +30,7 @@ class Disk {
   struct Admission {
     std::vector<const Disk*> predecessors;  // The earlier Disks with the UUID. All have failed.
     bool is_new_device;                     // It may be a disk that another machine uses.
+    uint64_t node_hash;                     // This node's value for Superblock::node_hash.
   };
   using AdmissionCheck = std::function<Result<Admission>(const Disk&, const Superblock&)>;
 
@@ -57,6 +58,8 @@ class Disk {
   uint32_t get_reopen_count() const { return reopen_count_; }
   // Fails the disk and hides its identity, because it does not belong here.
   void refuse(const std::string& reason);
+  // Whether the leader's last reply says that another machine is opening the disk too.
+  void set_contested(bool is_contested) { is_contested_ = is_contested; }
   // Stops all use of the device.
   void retire();
 
@@ -124,6 +127,8 @@ class Disk {
   Task<Result<>> identify_device();
   Task<Result<>> format_device();
   Task<Result<>> wait_for_exclusive_use(Admission admission);
+  bool has_other_node_hash() const;
+  Task<Result<>> observe_superblock();
   Task<Result<>> open_stores(size_t disk_index);
   Task<Result<>> monitor_device();
   bool has_unstored_assignment() const;
@@ -140,10 +145,12 @@ class Disk {
   std::shared_ptr<Semaphore> maintenance_lock_;
   AdmissionCheck check_admission_;
   uint32_t reopen_count_ = 0;
+  uint64_t node_hash_ = 0;
   std::optional<Stores> stores_;
   std::string failure_;
   bool has_device_error_ = false;
   bool is_admitted_ = false;
+  bool is_contested_ = false;
   bool has_identity_ = false;
   bool is_open_ = false;
   bool is_registered_ = false;

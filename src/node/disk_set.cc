@@ -4,12 +4,19 @@
 #include <ranges>
 
 #include "base/scope_exit.h"
+#include "erasure/checksum.h"
 
 namespace strew {
 namespace {
 
 // A device that keeps failing is given up. Each failed Disk also keeps its memory.
 constexpr uint32_t kMaxReopenCount = 5;
+
+// The result is never 0.
+uint64_t compute_node_hash(const NodeSettings& settings) {
+  return uint64_t{compute_checksum(to_bytes(settings.name))} << 32 |
+         compute_checksum(to_bytes(settings.get_advertised_address())) | 1;
+}
 
 }  // namespace
 
@@ -50,7 +57,8 @@ Result<Disk::Admission> DiskSet::admit_disk(Origin origin, const Disk& disk, con
   });
   if (holder != disks_.end()) RETURN_IF_ERROR(displace_disk(**holder, disk.get_path(), superblock));
   record_disk_cluster(superblock);
-  Disk::Admission admission{.is_new_device = origin != Origin::kOwned && !is_ownership_checked};
+  Disk::Admission admission{.is_new_device = origin != Origin::kOwned && !is_ownership_checked,
+                            .node_hash = compute_node_hash(settings_)};
   for (const auto* disks : {&disks_, &retired_disks_}) {
     for (const auto& other : *disks | std::views::filter(has_same_uuid)) {
       STREW_CHECK(other->has_io_failed());
@@ -106,6 +114,11 @@ void DiskSet::apply_membership(const wire::NodeHeartbeatResponse& reply) {
     const std::string path = (*removed)->get_path();
     retire_disk(path);
     if (std::ranges::count(reply.unerased_uuids(), uuid) != 0) eraser_.start_erasure(path, uuid);
+  }
+  for (const auto& disk : disks_) {
+    const Superblock* superblock = disk->find_superblock();
+    disk->set_contested(superblock != nullptr &&
+                        std::ranges::count(reply.contested_uuids(), to_string_view(superblock->uuid)) != 0);
   }
   machine_disks_ = reply.has_machine_disks() ? std::optional(reply.machine_disks()) : std::nullopt;
   std::map<std::string, uint64_t> devices;

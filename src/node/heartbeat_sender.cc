@@ -90,7 +90,7 @@ void HeartbeatSender::refuse_disks_of_other_clusters() {
 wire::NodeHeartbeatRequest HeartbeatSender::make_request(const std::string& cluster_id) const {
   wire::NodeHeartbeatRequest request;
   request.set_machine_name(settings_.name);
-  request.set_address(settings_.advertised_address.empty() ? settings_.listen_address : settings_.advertised_address);
+  request.set_address(settings_.get_advertised_address());
   request.set_start_id(start_id_);
   request.set_rack(settings_.rack);
   request.set_version(get_version());

@@ -37,6 +37,10 @@ struct NodeSettings {
   DiskSettings disk;
   RepairSettings repair;
   RpcSettings rpc;
+
+  const std::string& get_advertised_address() const {
+    return advertised_address.empty() ? listen_address : advertised_address;
+  }
 };
 
 // Replaces the thread counts that are 0, for one of node_count nodes that share core_count cores. A configured number

@@ -11,6 +11,8 @@ constexpr char kDiskPrefix[] = "disk/";
 constexpr char kProgressPrefix[] = "progress/";
 constexpr uint32_t kDisksPerPage = 512;
 constexpr size_t kClusterIdBytes = 16;
+// It covers several heartbeats, and is shorter than a node's observation of a superblock.
+constexpr Duration kOpeningReportLifetime = 3s;
 
 bool is_working(const DiskRegistry::DiskReport& report) { return !report.uuid().empty() && report.failure().empty(); }
 
@@ -21,6 +23,12 @@ bool is_registered_start(const stored::Machine& machine, const wire::NodeHeartbe
 // Whether the disk has registered since the node's start start_id opened it as in the report.
 bool is_registered_opening(const stored::Disk& record, uint64_t start_id, const DiskRegistry::DiskReport& report) {
   return record.start_id() == start_id && record.reopen_count() >= report.reopen_count();
+}
+
+// Returns 0 if path is no added device.
+uint64_t get_device_request_id(const stored::Machine& machine, const std::string& path) {
+  const auto device = std::ranges::find(machine.added_devices(), path, &wire::AddedDevice::path);
+  return device == machine.added_devices().end() ? 0 : device->request_id();
 }
 
 void add_timing(wire::DeviceTiming& total, const wire::DeviceTiming& timing) {
@@ -210,6 +218,8 @@ void DiskRegistry::apply_heartbeat(const wire::NodeHeartbeatRequest& request, wi
         path, id));
   }
   fail_missing_disks(machine, request);
+  const MachineId machine_id{machine.record.id()};
+  record_openings(machine_id, request, response);
   response.set_cluster_id(get_cluster_id());
   response.set_active_cluster_version(get_active_version());
   response.set_machine(machine.record.id());
@@ -218,7 +228,27 @@ void DiskRegistry::apply_heartbeat(const wire::NodeHeartbeatRequest& request, wi
   const auto& devices = machine.record.added_devices();
   if (devices.empty() || std::ranges::count(devices, request.start_id(), &wire::AddedDevice::request_id) != 0) return;
   auto& disk_ids = *response.mutable_machine_disks()->mutable_ids();
-  for (const DiskId id : machine.disks) disk_ids.Add(std::to_underlying(id));
+  for (const DiskId id : machine.disks) {
+    if (!is_opening_elsewhere(get_disk(id), machine_id)) disk_ids.Add(std::to_underlying(id));
+  }
+}
+
+// A disk that loads its catalog does not update its superblock, so another machine's observation would miss it.
+void DiskRegistry::record_openings(MachineId sender, const wire::NodeHeartbeatRequest& request,
+                                   wire::NodeHeartbeatResponse& response) {
+  for (const DiskReport& report : request.disks()) {
+    if (report.loading_uuid().empty()) continue;
+    const auto disk = disks_by_uuid_.find(report.loading_uuid());
+    if (disk == disks_by_uuid_.end()) continue;
+    disk->second->opening_report_times[sender] = runtime_.now();
+    if (is_opening_elsewhere(*disk->second, sender)) response.add_contested_uuids(report.loading_uuid());
+  }
+}
+
+bool DiskRegistry::is_opening_elsewhere(const Disk& disk, MachineId machine) const {
+  return std::ranges::any_of(disk.opening_report_times, [&](const auto& entry) {
+    return entry.first != machine && runtime_.now() - entry.second < kOpeningReportLifetime;
+  });
 }
 
 DiskRegistry::Machine& DiskRegistry::register_machine(const wire::NodeHeartbeatRequest& request) {
@@ -347,6 +377,11 @@ DiskRegistry::Disk* DiskRegistry::apply_disk_report(Machine& machine, const Disk
     disk.suspicion = Suspicion::kNone;
     save_disk(disk);
   }
+  const uint64_t request_id = get_device_request_id(machine.record, report.path());
+  if (!disk.is_failed() && disk.record.device_request_id() != request_id) {
+    disk.record.set_device_request_id(request_id);
+    save_disk(disk);
+  }
   publish_disk(disk);
   return &disk;
 }
@@ -383,7 +418,7 @@ void DiskRegistry::register_disk(Disk& disk, Machine& machine, const DiskReport&
     runtime_.get_logger().info("disk_moved disk={} machine={}", record.id(), machine.record.name());
     Machine& previous_machine = machines_.at(disk.get_machine());
     previous_machine.disks.erase(disk.get_id());
-    withdraw_disk_path(previous_machine, record.path());
+    withdraw_disk_path(previous_machine, record);
   }
   machine.disks.insert(disk.get_id());
   record.set_machine(machine.record.id());
@@ -391,6 +426,7 @@ void DiskRegistry::register_disk(Disk& disk, Machine& machine, const DiskReport&
   record.set_reopen_count(report.reopen_count());
   record.set_corrupt_slice_count(report.corrupt_slice_count());
   record.set_path(report.path());
+  record.set_device_request_id(get_device_request_id(machine.record, report.path()));
   record.set_capacity_bytes(report.capacity_bytes());
   record.set_min_generation(std::max(found_generation, disk.progress.generation()));
   record.set_earlier_repair_read_bytes(disk.progress.repair_read_bytes());
@@ -431,6 +467,7 @@ void DiskRegistry::fail_missing_disks(const Machine& machine, const wire::NodeHe
   for (const DiskId id : machine.disks) {
     const Disk& disk = get_disk(id);
     if (disk.is_failed() || disk.record.start_id() == request.start_id()) continue;
+    if (is_opening_elsewhere(disk, disk.get_machine())) continue;
     const auto at_path = std::ranges::find(request.disks(), disk.record.path(), &DiskReport::path);
     if (at_path != request.disks().end()) {
       fail_disk(id, at_path->failure().empty() ? "it was erased or replaced" : at_path->failure());
@@ -511,11 +548,13 @@ void DiskRegistry::remove_disk(DiskId id) {
   disk.record.set_failure("it was removed");
   save_disk(disk);
   machine.disks.erase(id);
-  withdraw_disk_path(machine, disk.record.path());
+  withdraw_disk_path(machine, disk.record);
 }
 
-// path is that of a disk that is no longer in machine.disks. It may already belong to the disk's replacement.
-void DiskRegistry::withdraw_disk_path(const Machine& machine, const std::string& path) {
+// disk is no longer in machine.disks. Its path may already belong to its replacement, or be requested for one.
+void DiskRegistry::withdraw_disk_path(const Machine& machine, const stored::Disk& disk) {
+  const std::string& path = disk.path();
+  if (disk.has_device_request_id() && disk.device_request_id() != get_device_request_id(machine.record, path)) return;
   const auto has_same_path = [&](DiskId other) { return disks_.at(other).record.path() == path; };
   if (std::ranges::none_of(machine.disks, has_same_path)) withdraw_device(MachineId{machine.record.id()}, path);
 }

@@ -38,6 +38,7 @@ class DiskRegistry {
     bool has_plaintext_fragments = false;
     wire::DeviceTiming read_timing;  // Both are sums over this term.
     wire::DeviceTiming write_timing;
+    std::map<MachineId, TimePoint> opening_report_times;  // When each machine last reported it as loading_uuid.
 
     DiskId get_id() const { return DiskId{record.id()}; }
     MachineId get_machine() const { return MachineId{record.machine()}; }
@@ -118,7 +119,10 @@ class DiskRegistry {
   Machine& register_machine(const wire::NodeHeartbeatRequest& request);
   void set_rack(Machine& machine, const std::string& label);
   void reclaim_added_devices(const Machine& returned);
-  void withdraw_disk_path(const Machine& machine, const std::string& path);
+  void withdraw_disk_path(const Machine& machine, const stored::Disk& disk);
+  void record_openings(MachineId sender, const wire::NodeHeartbeatRequest& request,
+                       wire::NodeHeartbeatResponse& response);
+  bool is_opening_elsewhere(const Disk& disk, MachineId machine) const;
   void rename_machine(Machine& machine, const std::string& name);
   Disk* apply_disk_report(Machine& machine, const DiskReport& report);
   void register_disk(Disk& disk, Machine& machine, const DiskReport& report);

@@ -128,6 +128,56 @@ TEST_F(MembershipTest, AddedPathIsWithdrawnWhenItsDiskRegistersOnAnotherMachine)
   EXPECT_THAT(nodes[0].reply.value().machine_disks().ids(), testing::ElementsAre(disks[0].id()));
 }
 
+TEST_F(MembershipTest, PathThatWasAddedAgainStaysWhenItsFormerDiskRegistersOnAnotherMachine) {
+  start_cluster();
+  const nlohmann::json device = {{"machine", "n0"}, {"path", "/exchanged"}};
+  ASSERT_TRUE(call_api("POST", "/v1/devices", device, 1));
+  auto& disks = *nodes[0].heartbeat.mutable_disks();
+  disks[1].set_path("/exchanged");
+  restart_node(nodes[0]);
+  simulator.run_for(4s);
+  const wire::NodeHeartbeatRequest::Disk moved = disks[1];
+  disks[1].set_failure("EIO");
+  simulator.run_for(4s);
+  ASSERT_TRUE(call_api("POST", "/v1/devices", device, 2));
+  restart_controllers();
+  *nodes[1].heartbeat.add_disks() = moved;
+  restart_node(nodes[1]);
+  simulator.run_for(10s);
+  ASSERT_EQ(count_events("disk_moved"), 1);
+  EXPECT_EQ(nodes[0].reply.value().added_devices_size(), 1);
+}
+
+TEST_F(MembershipTest, DiskThatAnotherMachineIsOpeningIsWithheldAndContested) {
+  start_cluster();
+  ASSERT_TRUE(call_api("POST", "/v1/devices", {{"machine", "n0"}, {"path", "/moved"}}));
+  auto& disks = *nodes[0].heartbeat.mutable_disks();
+  disks[1].set_path("/moved");
+  restart_node(nodes[0]);
+  simulator.run_for(4s);
+  wire::NodeHeartbeatRequest::Disk loading;
+  loading.set_path("/moved");
+  loading.set_loading_uuid(disks[1].uuid());
+  disks.RemoveLast();
+  restart_node(nodes[0]);
+  *nodes[1].heartbeat.add_disks() = loading;
+  simulator.run_for(4s);
+  EXPECT_THAT(nodes[0].reply.value().machine_disks().ids(), testing::ElementsAre(disks[0].id()));
+  EXPECT_THAT(nodes[1].reply.value().contested_uuids(), testing::IsEmpty());
+  wire::NodeHeartbeatRequest::Disk& former_report = *disks.Add();
+  former_report.set_path("/moved");
+  former_report.set_failure("it is not recorded at this machine");
+  simulator.run_for(2s);
+  EXPECT_EQ(count_events("disk_failed"), 0);
+  former_report = loading;
+  simulator.run_for(2s);
+  EXPECT_THAT(nodes[1].reply.value().contested_uuids(), testing::ElementsAre(loading.loading_uuid()));
+  nodes[1].heartbeat.mutable_disks()->RemoveLast();
+  simulator.run_for(4s);
+  EXPECT_EQ(nodes[0].reply.value().machine_disks().ids_size(), 2);
+  EXPECT_THAT(nodes[0].reply.value().contested_uuids(), testing::IsEmpty());
+}
+
 TEST_F(MembershipTest, RenamedNodeRegistersOnlyWhenADiskIdentifiesIt) {
   start_cluster(14, 1);
   const uint32_t machine_id = nodes[0].reply.value().machine();

@@ -54,6 +54,15 @@ class DeviceIdentityTest : public NodeTest {
     restart_node();
     simulator.run_for(1s);
   }
+  void restart_with_disk_of_another_node() {
+    update_second_superblock([](Superblock& superblock) {
+      ++superblock.uuid[0];
+      ++superblock.node_hash;
+      superblock.disk_id = DiskId{3};
+    });
+    settings.disk_paths.emplace_back(kSecondPath);
+    restart_node();
+  }
   void expect_refusal_without_write(const std::string& path, const std::string& cause) {
     EXPECT_THAT(find_report(path).failure(), testing::HasSubstr(cause));
     EXPECT_EQ(find_report(path).uuid(), "");
@@ -105,16 +114,55 @@ TEST_F(DeviceIdentityTest, AddedDiskOfAnotherClusterIsRefusedUnchanged) {
   expect_refusal_without_write(kSecondPath, "another cluster");
 }
 
-// A row of docs/known-issues.md: the check of second_write_count is expected to fail.
 TEST_F(DeviceIdentityTest, DiskOfAnotherClusterInTheArgumentsIsRefusedUnchanged) {
   update_second_superblock([](Superblock& superblock) {
     ++superblock.uuid[0];
     ++superblock.cluster_id[0];
+    ++superblock.node_hash;
+  });
+  settings.disk_paths.emplace_back(kSecondPath);
+  restart_node();
+  simulator.run_for(20s);
+  expect_refusal_without_write(kSecondPath, "another cluster");
+}
+
+// A row of docs/known-issues.md: the check of second_write_count is expected to fail.
+TEST_F(DeviceIdentityTest, DiskOfAnotherClusterWithoutANodeHashIsRefusedUnchanged) {
+  update_second_superblock([](Superblock& superblock) {
+    ++superblock.uuid[0];
+    ++superblock.cluster_id[0];
+    superblock.node_hash = 0;
   });
   settings.disk_paths.emplace_back(kSecondPath);
   restart_node();
   EXPECT_THAT(find_report(kSecondPath).failure(), testing::HasSubstr("cluster"));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(second_write_count, 0), "second_write_count");
+}
+
+TEST_F(DeviceIdentityTest, DiskInTheArgumentsThatAnotherMachineUsesIsRefusedUnchangedWithoutAController) {
+  is_controller_up = false;
+  restart_with_disk_of_another_node();
+  simulate_use_by_another_machine();
+  is_controller_up = true;
+  simulator.run_for(2s);
+  expect_refusal_without_write(kSecondPath, "another process updates its superblock");
+}
+
+TEST_F(DeviceIdentityTest, DiskThatAnotherMachineIsOpeningIsRefusedUnchanged) {
+  are_loading_disks_contested = true;
+  restart_with_disk_of_another_node();
+  simulator.run_for(10s);
+  expect_refusal_without_write(kSecondPath, "another machine is opening it");
+}
+
+TEST_F(DeviceIdentityTest, MovedDiskIsObservedOnlyAtItsFirstOpening) {
+  restart_with_disk_of_another_node();
+  EXPECT_NE(find_report(kSecondPath).loading_uuid(), "");
+  is_controller_up = false;
+  simulator.run_for(6s);
+  is_controller_up = true;
+  restart_node();
+  EXPECT_NE(find_report(kSecondPath).uuid(), "");
 }
 
 TEST_F(DeviceIdentityTest, AddedDiskThatAnotherMachineUsesIsRefusedUnchanged) {

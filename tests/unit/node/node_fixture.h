@@ -203,6 +203,7 @@ class NodeHarness {
   std::vector<uint64_t> live_lanes;
   std::vector<wire::AddedDevice> added_devices;
   std::optional<wire::NodeHeartbeatResponse::DiskList> machine_disks;
+  bool are_loading_disks_contested = false;
   wire::GetSweepRecordsResponse sweep_page;
   wire::NodeHeartbeatRequest last_heartbeat;
   RpcClient client{client_process, settings.cluster_key};
@@ -229,6 +230,7 @@ class NodeHarness {
     if (machine_disks) *response.body.mutable_machine_disks() = *machine_disks;
     response.body.set_are_journals_encrypted(are_journals_encrypted);
     for (const auto& report : request.body.disks()) {
+      if (are_loading_disks_contested) response.body.add_contested_uuids(report.loading_uuid());
       if (report.uuid().empty()) continue;
       KnownDisk& known = known_disks_[report.uuid()];
       if (known.assignment.id() == 0) known.assignment.set_id(known_disks_.size());
