@@ -1,6 +1,7 @@
 // Copies of a cluster's disks, with the same key and cluster ID, never take the place of the original.
 #include <gmock/gmock.h>
 
+#include "node/disk/superblock.h"
 #include "protocol/api_methods.h"
 #include "tests/simulation/harness/metadata_loss.h"
 #include "tests/simulation/session_fixture.h"
@@ -109,6 +110,11 @@ class ClusterCopyTest : public SessionFixture {
     cluster.get_metadata().restore_snapshot({});
     cluster.start_all();
   }
+  // The recovery then cannot tell the disks from copies.
+  void erase_etcd_and_restart_nodes() {
+    for (size_t index = 1; index < kCopyCount; ++index) cluster.crash(cluster.get_node(index));
+    erase_etcd();
+  }
   Result<> run_recovery(bool force = false) {
     return cluster.get_admin().run(run_recover_command(cluster, 15s, force));
   }
@@ -117,8 +123,14 @@ class ClusterCopyTest : public SessionFixture {
   }
   void update_copies() {
     for (size_t index = 0; index < kCopyCount; ++index) {
-      copies[index]->get_disk("/disk0").restore_snapshot(
-          SimulatedCluster::get_disk(cluster.get_node(index), 0).take_snapshot());
+      SimulatedDisk& copy = copies[index]->get_disk("/disk0");
+      copy.restore_snapshot(SimulatedCluster::get_disk(cluster.get_node(index), 0).take_snapshot());
+      // Without a node_hash, as 0.3.0 leaves a disk, a copy opens at once and races with its original.
+      for (const uint64_t sector : kSuperblockSectors) {
+        Superblock superblock = decode_superblock(copy.read_bytes(sector * kSectorBytes, kSectorBytes)).value();
+        superblock.node_hash = 0;
+        copy.write_bytes(sector * kSectorBytes, encode_superblock(superblock));
+      }
     }
   }
   std::string get_problems() { return cluster.call_api("GET", "/v1/status").value().at("problems").dump(); }
@@ -165,12 +177,32 @@ TEST_F(ClusterCopyTest, RehearsalUsesNoAddressOfTheOriginal) {
   EXPECT_EQ(simulator.get_event_count("control_log.foreign_writer_refused"), 0);
 }
 
+TEST_F(ClusterCopyTest, RecoveryOfTheRunningOriginalKeepsCutOffNodesAndGatewaysInService) {
+  for (size_t index = 0; index < 3; ++index) partition_from_controllers(cluster.get_node(index).process);
+  partition_from_controllers(get_gateway(0));
+  erase_etcd();
+  (void)run_recovery();  // It waits for the gateway's report.
+  ASSERT_EQ(simulator.get_event_count("control_recovery.completed"), 1);
+  EXPECT_EQ(find_machine("node0").value().at("address"), "node0:1");
+  EXPECT_TRUE(is_success(write_blocks(1, 0, 'b')));
+  EXPECT_TRUE(cluster.call_api("PATCH", "/v1/volumes/volume0", {{"size_bytes", kGiB}}));
+}
+
+TEST_F(ClusterCopyTest, CutOffGatewayGetsItsAddressBackByRenewingItsLease) {
+  partition_from_controllers(get_gateway(0));
+  erase_etcd_and_restart_nodes();
+  (void)run_recovery();  // It waits for the gateway's report.
+  ASSERT_EQ(simulator.get_event_count("control_recovery.completed"), 1);
+  EXPECT_EQ(read_block(1, 0), 'a');
+  EXPECT_EQ(simulator.get_event_count("controller.takeover_started"), 0);
+}
+
 TEST_F(ClusterCopyTest, NodeAndGatewayThatMissTheRecoveryGetTheirAddressesBack) {
   create_volume();
   const ClusterMember& node = cluster.get_node(0);
   partition_from_controllers(node.process);
   partition_from_controllers(get_gateway(0));
-  erase_etcd();
+  erase_etcd_and_restart_nodes();
   ASSERT_TRUE(is_success(run_recovery()));
   EXPECT_EQ(find_machine("node0").value().at("address"), "");
   simulator.get_network().heal();

@@ -13,10 +13,12 @@ void NodeDirectory::record_heartbeat(const wire::NodeHeartbeatRequest& request) 
   if (entries_.size() >= kMaxNodeCount && list_nodes().size() >= kMaxNodeCount) return;
   Entry& entry = entries_[request.address()] = {.machine_name = request.machine_name(),
                                                 .cluster_id = request.cluster_id(),
+                                                .start_id = request.start_id(),
                                                 .control_version = request.control_version(),
                                                 .reported_at = runtime_.now()};
   for (const wire::NodeHeartbeatRequest::Disk& disk : request.disks()) {
     if (disk.control_log_bytes() != 0 && disk.failure().empty()) entry.control_log_disks.insert(disk.uuid());
+    entry.has_loading_disk |= !disk.loading_uuid().empty() && !disk.is_slow();
   }
 }
 

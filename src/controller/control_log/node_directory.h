@@ -18,8 +18,10 @@ class NodeDirectory {
   struct Entry {
     std::string machine_name;
     std::string cluster_id;
+    uint64_t start_id = 0;
     uint64_t control_version = 0;
     std::set<std::string> control_log_disks;  // UUIDs.
+    bool has_loading_disk = false;            // It is not hung.
     TimePoint reported_at;
   };
 

@@ -20,6 +20,8 @@ namespace {
 // Every running node sends two heartbeats in this time.
 constexpr Duration kDiscoveryPeriod = 1200ms;
 static_assert(kDiscoveryPeriod > kLiveLeaderTimeout, "the term that has just ended is no live leader");
+// It exceeds the time for which a node observes a copied or moved disk before it opens it.
+constexpr Duration kDiskLoadTimeout = 10s;
 constexpr Duration kStatusTimeout = 3s;
 constexpr Duration kSegmentReadTimeout = 20s;
 
@@ -30,7 +32,7 @@ class StateRecovery {
 
   Task<Result<>> run() {
     runtime_.count_event("control_recovery.discovery_started");
-    co_await sleep_for(kDiscoveryPeriod);
+    co_await wait_for_node_reports();
     CO_RETURN_IF_ERROR(find_copies());
     // The first pass changes nothing, so that a refused recovery disturbs no leader.
     co_await open_copies(std::nullopt);
@@ -58,14 +60,15 @@ class StateRecovery {
       CO_ASSIGN_OR_RETURN(image, co_await read_newest_state());
     }
     runtime_.count_event("control_recovery.state_read");
-    if (is_forced_ && !has_quorum(read_holders(image))) invalidate_tokens(image);
+    const wire::ControlHolders holders = read_holders(image);
+    if (is_forced_ && !has_quorum(holders)) invalidate_tokens(image);
     CO_RETURN_IF_ERROR(preserve_active_version(image));
     // Without a quorum, the next leader could neither verify its state nor replace the holders.
-    if (!has_quorum(read_holders(image))) image.set_value(make_state_key(kHoldersKey), std::nullopt);
+    if (!has_quorum(holders)) image.set_value(make_state_key(kHoldersKey), std::nullopt);
     wire::ControlLineage lineage = read_lineage(image);
     add_recovery(lineage, writer, source);
     image.set_value(make_state_key(kLineageKey), encode_stored_value(lineage));
-    CO_RETURN_IF_ERROR(co_await record_unconfirmed_addresses(image));
+    CO_RETURN_IF_ERROR(co_await record_unconfirmed_addresses(image, holders));
     CO_RETURN_IF_ERROR(co_await store_.replace_state(image, source, writer.term()));
     runtime_.count_event("control_recovery.completed");
     runtime_.get_logger().warn("control_state_recovered epoch={} control_version={} key_count={} holder_count={}",
@@ -75,6 +78,14 @@ class StateRecovery {
   }
 
  private:
+  Task<> wait_for_node_reports() {
+    const TimePoint deadline = runtime_.now() + kDiskLoadTimeout;
+    const auto has_loading_disk = [](const auto& entry) { return entry.second.has_loading_disk; };
+    do {
+      co_await sleep_for(kDiscoveryPeriod);
+    } while (runtime_.now() < deadline && std::ranges::any_of(directory_.list_nodes(), has_loading_disk));
+  }
+
   // The holders may lack a finalization that etcd has. Nodes and gateways may have acted on it.
   Result<> preserve_active_version(StateImage& image) const {
     stored::Cluster cluster = read_cluster(image);
@@ -87,10 +98,27 @@ class StateRecovery {
     return check_controller_version(runtime_, std::max(cluster.active_version(), kFirstClusterVersion));
   }
 
+  // Copies of the disks are opened by other processes than those of the state. So if the state's own processes have
+  // stored the fence on a read quorum, no original continues beside this recovery.
+  bool has_fenced_original(const wire::ControlHolders& holders, std::span<const stored::Machine> machines) {
+    const auto& nodes = directory_.list_nodes();
+    std::set<std::string_view> original_addresses;
+    for (const stored::Machine& machine : machines) {
+      const auto node = nodes.find(machine.address());
+      if (node != nodes.end() && node->second.start_id == machine.start_id()) original_addresses.insert(node->first);
+    }
+    return is_read_quorum(holders, [&](const std::string& disk) {
+      return std::ranges::any_of(copies_, [&](const HolderCopy& copy) {
+        return copy.disk == disk && original_addresses.contains(copy.address);
+      });
+    });
+  }
+
   // It is one key, so that a forced recovery from etcd stays one transaction. An earlier leader would not restore them.
-  Task<Result<>> record_unconfirmed_addresses(StateImage& image) {
+  Task<Result<>> record_unconfirmed_addresses(StateImage& image, const wire::ControlHolders& holders) {
     if (read_cluster(image).active_version() < kSecondClusterVersion) co_return {};
     CO_ASSIGN_OR_RETURN(const auto machines, co_await decode_records<stored::Machine>(image, kMachinePrefix));
+    if (has_fenced_original(holders, machines)) co_return {};
     CO_ASSIGN_OR_RETURN(const auto journals, co_await decode_records<wire::JournalRecord>(image, kJournalPrefix));
     const auto& nodes = directory_.list_nodes();
     stored::UnconfirmedAddresses unconfirmed;

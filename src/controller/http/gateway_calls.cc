@@ -7,6 +7,7 @@ namespace {
 
 Task<Result<wire::ForwardResponse>> call_through_node(ControlState& state, std::string gateway_address,
                                                       wire::ForwardRequest request) {
+  CO_RETURN_IF_ERROR(check_gateway_address(gateway_address));
   CO_RETURN_IF_ERROR(co_await state.store.sync(kHolderQuorumTimeout));
   std::vector<std::string> addresses;
   for (const auto& [id, machine] : state.registry.get_machines()) {
@@ -24,8 +25,14 @@ Task<Result<wire::ForwardResponse>> call_through_node(ControlState& state, std::
 
 }  // namespace
 
+Result<> check_gateway_address(std::string_view address) {
+  if (address.empty()) return make_error(ErrorCode::kBusy, "its gateway has not reported since the recovery");
+  return {};
+}
+
 Task<Result<wire::ForwardResponse>> call_gateway(ControlState& state, std::string address,
                                                  wire::ForwardRequest request) {
+  CO_RETURN_IF_ERROR(check_gateway_address(address));
   CO_RETURN_IF_ERROR(co_await state.store.sync(kHolderQuorumTimeout));
   CO_ASSIGN_OR_RETURN(auto reply, co_await state.rpc.call(kForward, address, request, {.timeout = kOwnerCallTimeout}));
   co_return std::move(reply.body);

@@ -16,6 +16,8 @@ inline Result<> get_first_error(const std::vector<Result<>>& results) {
   return {};
 }
 
+// Returns kBusy for the empty address of a journal that a recovery has not confirmed.
+Result<> check_gateway_address(std::string_view address);
 Task<Result<wire::ForwardResponse>> call_gateway(ControlState& state, std::string address,
                                                  wire::ForwardRequest request);
 // As call_gateway, but through one random node if the leader misses the gateway's heartbeats.

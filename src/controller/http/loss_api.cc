@@ -2,6 +2,7 @@
 
 #include <absl/strings/numbers.h>
 
+#include "controller/http/gateway_calls.h"
 #include "protocol/gateway_methods.h"
 #include "protocol/loss_limits.h"
 
@@ -117,6 +118,8 @@ Task<Result<Json>> handle_loss_range_query(ControlState& state, const wire::ApiR
   if (journal == nullptr) co_return make_busy_error("no gateway serves it");
   query.set_volume(std::to_underlying(volume->get_id()));
   const std::string address = journal->record.address();
+  if (const Result<> checked = check_gateway_address(address); !checked)
+    co_return make_busy_error(checked.error().message);
   const auto page = co_await state.rpc.call(kListLossRanges, address, query, {.timeout = kRangePageTimeout});
   if (!page) co_return make_busy_error(page.error().message);
   co_return Json{{"ranges", describe_ranges(page->body.ranges())}, {"has_more", page->body.has_more()}};

@@ -2,6 +2,7 @@
 
 #include "base/scope_exit.h"
 #include "controller/http/fence_api.h"
+#include "controller/http/gateway_calls.h"
 #include "protocol/gateway_methods.h"
 
 namespace strew::api {
@@ -31,8 +32,7 @@ Result<> locate_for_capture(ControlState& state, const VolumeCatalog::Volume& vo
   captured.snapshot.set_size_bytes(record.size_bytes());
   if (record.journal() != 0) {
     ASSIGN_OR_RETURN(captured.owner_address, find_owner_address(state, volume));
-    if (captured.owner_address.empty())
-      return make_error(ErrorCode::kBusy, "its gateway has not reported since the recovery");
+    RETURN_IF_ERROR(check_gateway_address(captured.owner_address));
     if (state.snapshots.is_capturing(captured.id))
       return make_error(ErrorCode::kBusy, "another snapshot is being taken");
   } else if (record.loss().has_undecided()) {

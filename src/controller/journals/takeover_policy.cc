@@ -32,6 +32,10 @@ void JournalTable::tick() {
   std::optional<std::set<RecovererRank>> ranks;
   for (auto& [id, journal] : journals_) {
     if (journal.is_open()) {
+      // A gateway that renews its lease at this leader's nodes is not that of an original beside a rehearsal.
+      if (!journal.record.unconfirmed_address().empty() && reaches_write_quorum(journal)) {
+        swap_addresses(journal.record);
+      }
       if (!is_takeover_due(journal)) continue;
     } else {
       const Journal* recoverer = find_journal(JournalId{journal.record.recoverer()});

@@ -44,12 +44,12 @@ def cut_off_from_controllers(cluster, names):
     time.sleep(8)
 
 
-def lose_etcd_and_recover(cluster):
+def lose_etcd_and_recover(cluster, restarted_nodes):
     """Under --control, etcd keeps its data and nothing is recovered."""
-    cluster.kill_processes([*ETCD_MEMBERS, "controller2"])
+    cluster.kill_processes([*ETCD_MEMBERS, "controller2", *restarted_nodes])
     for name in [] if IS_CONTROL else ETCD_MEMBERS:
         shutil.rmtree(cluster.directory / name)
-    cluster.run_local("start", *ETCD_MEMBERS, "controller2")
+    cluster.run_local("start", *ETCD_MEMBERS, "controller2", *restarted_nodes)
     time.sleep(3)
     if not IS_CONTROL:
         run_with_timeout(lambda: cluster.try_command("recover"), 8)  # It may go on waiting for the gateways.

@@ -1,9 +1,10 @@
 """`strew recover` takes running nodes out of service that reach the gateways but no controller, and writes stop.
 
-Trigger: 3 of 12 nodes cannot send heartbeats to the remaining controller, and etcd is lost and recovered.
+Trigger: 3 of 12 nodes cannot send heartbeats to the remaining controller. etcd is lost, the other nodes restart, and
+the cluster is recovered.
 
-Cause: StateRecovery::record_unconfirmed_addresses (src/controller/control_log/state_recovery.cc) clears their
-addresses. Probes, also relayed ones, then fail, and the running gateways drop the addresses that they were using.
+Cause: StateRecovery::record_unconfirmed_addresses (src/controller/control_log/state_recovery.cc) cannot tell the
+restarted nodes from a rehearsal, and clears the addresses of the 3. The running gateways then drop those addresses.
 
 Control: etcd and the controller restart without a loss.
 """
@@ -19,7 +20,7 @@ with Site() as cluster:
         write_content(handle, content)
     result = run_with_timeout(lambda: write_content(handle, content), 15)
     assert result is None, f"a write before the loss of etcd gave {result}"
-    lose_etcd_and_recover(cluster)
+    lose_etcd_and_recover(cluster, restarted_nodes=list_nodes(12)[3:])
     result = run_with_timeout(lambda: write_content(handle, content), 40)
     print(cluster.get_status()["problems"], flush=True)
 exit_with_verdict(result is not None, f"a write on the open connection gave {result or 'success'}")

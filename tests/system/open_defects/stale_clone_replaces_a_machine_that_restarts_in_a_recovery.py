@@ -1,7 +1,7 @@
 """A stale clone that was refused replaces its original at once, if the original is down during `strew recover`.
 
 Trigger: 4 machines have running stale clones, and are restarting while a loss of etcd is recovered, without
---force.
+--force. The other nodes have restarted since that loss.
 
 Cause: the recovery clears their addresses, and FailureDetector::may_return
 (src/controller/membership/failure_detector.cc) is false for an empty address. The originals are then refused.
@@ -20,6 +20,7 @@ from identity_helper import Site, make_content, replace_option, write_content
 from recovery_helper import ETCD_MEMBERS
 
 NODES = list_nodes(4)
+OTHER_NODES = list_nodes(12)[4:]
 
 
 def copy_machine(cluster, name, index):
@@ -48,14 +49,14 @@ with Site(gateway_count=1) as cluster:
     time.sleep(12)  # The generations of the originals advance.
     for index, arguments in enumerate(clone_arguments):
         cluster.start_process(arguments, f"clone{index}")
-    time.sleep(2)
+    time.sleep(8)  # The clones observe their disks for 6 s.
     cluster.kill_processes(NODES)
     time.sleep(4)
     assert not list_registered_clones(cluster), "a clone has registered before the loss of etcd"
-    cluster.kill_processes([*ETCD_MEMBERS, *CONTROLLERS])
+    cluster.kill_processes([*ETCD_MEMBERS, *CONTROLLERS, *OTHER_NODES])
     for name in [] if IS_CONTROL else ETCD_MEMBERS:
         shutil.rmtree(cluster.directory / name)
-    cluster.run_local("start", *ETCD_MEMBERS, *CONTROLLERS)
+    cluster.run_local("start", *ETCD_MEMBERS, *CONTROLLERS, *OTHER_NODES)
     time.sleep(3)
     if not IS_CONTROL:
         cluster.run_command("recover")
