@@ -68,6 +68,11 @@ def move_nodes_behind_links(cluster: LocalCluster) -> Iterator[ShapedLinks]:
     commands = {name: Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
                 for name, pid in cluster.get_pids("node").items()}
     cluster.kill_processes(commands)
+
+    def count_opened_disks() -> int:
+        return sum(cluster.get_log_path(name).read_text().count(" disk_opened ") for name in commands)
+
+    expected_count = count_opened_disks() + len(cluster.get_disks())
     with contextlib.ExitStack() as stack:
         for index, (name, command) in enumerate(commands.items()):
             address = f"10.0.{index // 250}.{index % 250 + 1}"
@@ -78,6 +83,8 @@ def move_nodes_behind_links(cluster: LocalCluster) -> Iterator[ShapedLinks]:
                 ["nsenter", "--net", "--target", str(links.namespace_pids[-1]), *command], stderr=log_file))
             stack.callback(node.kill)
             links.node_pids[name] = node.pid
+        # A node with a new address observes its disks before it opens them.
+        wait_until(lambda: count_opened_disks() >= expected_count, "the nodes have opened their disks")
         wait_until(lambda: all(disk["address"].startswith("10.") and disk["state"] == "up"
                                for disk in cluster.get_disks().values()), "the nodes have their new addresses")
         yield links

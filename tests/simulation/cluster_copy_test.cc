@@ -185,7 +185,9 @@ TEST_F(ClusterCopyTest, RecoveryOfTheRunningOriginalKeepsCutOffNodesAndGatewaysI
   ASSERT_EQ(simulator.get_event_count("control_recovery.completed"), 1);
   EXPECT_EQ(find_machine("node0").value().at("address"), "node0:1");
   EXPECT_TRUE(is_success(write_blocks(1, 0, 'b')));
-  EXPECT_TRUE(cluster.call_api("PATCH", "/v1/volumes/volume0", {{"size_bytes", kGiB}}));
+  simulator.run_for(cluster.get_settings().controller.gateway_timeout);  // The leader then calls it through a node.
+  const auto resized = cluster.call_api("PATCH", "/v1/volumes/volume0", {{"size_bytes", 8 * kMiB}});
+  EXPECT_TRUE(resized) << resized.error().message;
 }
 
 TEST_F(ClusterCopyTest, CutOffGatewayGetsItsAddressBackByRenewingItsLease) {

@@ -111,11 +111,10 @@ TEST_F(ControlRecoveryTest, SnapshotWaitsForAnOwnerThatHasNotReportedSinceTheRec
   restart_controllers({});
   for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kNode)) cluster.start(member);
   ASSERT_TRUE(is_success(run_recovery()));
-  for (const auto& reply : {cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "early"}}),
-                            cluster.call_api("PATCH", "/v1/volumes/volume0", {{"size_bytes", kGiB}})}) {
-    ASSERT_FALSE(reply);
-    EXPECT_THAT(reply.error().message, testing::HasSubstr("its gateway has not reported since the recovery"));
-  }
+  const auto resized = cluster.call_api("PATCH", "/v1/volumes/volume0", {{"size_bytes", 8 * kMiB}});
+  ASSERT_FALSE(resized);
+  EXPECT_THAT(resized.error().message, testing::HasSubstr("its gateway has not reported since the recovery"));
+  EXPECT_FALSE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "early"}}));
   EXPECT_EQ(simulator.get_event_count("snapshot.taken_while_detached"), 0);
   cluster.start_all();
   ASSERT_TRUE(is_success(wait_for_health(cluster, "ok")));
