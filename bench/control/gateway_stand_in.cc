@@ -4,6 +4,7 @@
 #include <iterator>
 
 #include "base/version.h"
+#include "protocol/conversions.h"
 #include "protocol/journal_methods.h"
 #include "protocol/latency_buckets.h"
 #include "protocol/volume_methods.h"
@@ -65,6 +66,7 @@ Task<> GatewayStandIn::run() {
   request.set_address(settings_.advertised_address);
   request.set_gateway_id(settings_.id);
   request.set_request_id(runtime_.generate_random());
+  *request.mutable_cluster_versions() = to_wire(runtime_.get_version_gate().get_supported_versions());
   journal_ = co_await call_until_answered(kOpenJournal, request);
   last_contact_time_ = runtime_.now();
   move_batcher_.emplace(runtime_, controller_, JournalId{journal_.id()});

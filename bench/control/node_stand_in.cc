@@ -6,6 +6,7 @@
 #include "node/node_settings.h"
 #include "protocol/control_log_methods.h"
 #include "protocol/controller_client.h"
+#include "protocol/conversions.h"
 #include "protocol/membership_methods.h"
 #include "protocol/node_methods.h"
 #include "protocol/view_methods.h"
@@ -55,6 +56,7 @@ NodeStandIn::NodeStandIn(const Fleet& fleet, uint32_t index, uint32_t port) : fl
   heartbeat_.set_address(fmt::format("{}:{}", fleet.node_host, port));
   heartbeat_.set_rack(fmt::format("rack{}", index % 20));
   heartbeat_.set_version(get_version());
+  *heartbeat_.mutable_cluster_versions() = to_wire(fleet.runtime.get_version_gate().get_supported_versions());
   for (uint32_t disk_index = 0; disk_index < node_bench::kDiskCount; ++disk_index) {
     wire::NodeHeartbeatRequest::Disk& disk = *heartbeat_.add_disks();
     disk.set_uuid(fmt::format("{:016x}", fleet.runtime.generate_random()));
