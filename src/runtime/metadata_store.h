@@ -18,7 +18,7 @@ struct MetadataEntry {
 };
 
 struct MetadataTransaction {
-  // etcd's default limits are 128 operations and 1.5 MiB.
+  // etcd's default limits are 128 operations in one list and 1.5 MiB.
   static constexpr size_t kMaxOperationCount = 128;
   static constexpr size_t kMaxBytes = kMiB;
 
@@ -51,6 +51,8 @@ class MetadataStore {
   virtual Task<Result<std::vector<MetadataEntry>>> read(std::vector<std::string> keys) = 0;
   // Returns the new revision, or kConflict if a precondition does not hold.
   virtual Task<Result<int64_t>> commit(MetadataTransaction transaction) = 0;
+  // The most changes that one transaction may have. At least kMaxOperationCount.
+  virtual size_t get_max_change_count() const { return MetadataTransaction::kMaxOperationCount; }
   // Reads through each configured member separately. A store without members returns none.
   virtual Task<std::vector<ProbeResult>> probe_members() { co_return {}; }
 };

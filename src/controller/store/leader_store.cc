@@ -186,7 +186,7 @@ bool LeaderStore::can_take_joined_groups(const std::deque<ChangeGroup>& groups, 
     size_bytes += group.size_bytes_ + (base != nullptr ? base->size() : 0);
     if (!group.is_joined_to_next_) break;
   }
-  return change_count <= ChangeGroup::kMaxChangeCount && size_bytes <= ChangeGroup::kMaxBytes;
+  return change_count <= get_max_batch_change_count() && size_bytes <= ChangeGroup::kMaxBytes;
 }
 
 LeaderStore::Changes LeaderStore::take_batch(std::deque<ChangeGroup>& groups) const {
@@ -196,7 +196,7 @@ LeaderStore::Changes LeaderStore::take_batch(std::deque<ChangeGroup>& groups) co
     ChangeGroup& group = groups.front();
     const bool starts_join = !std::exchange(is_joined, group.is_joined_to_next_) && group.is_joined_to_next_;
     if (starts_join && !values.empty() && !can_take_joined_groups(groups, values.size(), size_bytes)) break;
-    if (values.size() + group.changes_.size() > ChangeGroup::kMaxChangeCount) break;
+    if (values.size() + group.changes_.size() > get_max_batch_change_count()) break;
     const bool needs_base = group.is_merge_ && !values.contains(group.changes_.front().key);
     const std::string* base = needs_base ? state_.image.find_value(group.changes_.front().key) : nullptr;
     size_bytes += group.size_bytes_ + (base != nullptr ? base->size() : 0);

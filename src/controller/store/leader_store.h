@@ -38,8 +38,9 @@ inline constexpr Duration kHolderQuorumTimeout = 1500ms;
 // Changes that commit together. Keys are relative to the cluster's prefix.
 class ChangeGroup {
  public:
-  // Two operations and a little space of each transaction belong to the leader key and the history.
-  static constexpr size_t kMaxChangeCount = MetadataTransaction::kMaxOperationCount - 2;
+  // These operations and a little space of each transaction belong to the leader key and the history.
+  static constexpr size_t kReservedChangeCount = 2;
+  static constexpr size_t kMaxChangeCount = MetadataTransaction::kMaxOperationCount - kReservedChangeCount;
   static constexpr size_t kMaxBytes = MetadataTransaction::kMaxBytes - 4 * kKiB;
 
   ChangeGroup& put(std::string_view key, const google::protobuf::MessageLite& value);
@@ -127,6 +128,9 @@ class LeaderStore {
  private:
   using Changes = std::vector<MetadataTransaction::Change>;
 
+  size_t get_max_batch_change_count() const {
+    return metadata_.get_max_change_count() - ChangeGroup::kReservedChangeCount;
+  }
   bool can_take_joined_groups(const std::deque<ChangeGroup>& groups, size_t change_count, size_t size_bytes) const;
   Changes take_batch(std::deque<ChangeGroup>& groups) const;
   bool has_committable_group() const { return are_commits_started_ && currency_ && !queue_.empty(); }

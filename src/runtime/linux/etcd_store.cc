@@ -22,6 +22,11 @@ constexpr std::string_view kRangePath = "/v3/kv/range";
 constexpr size_t kKeysPerPage = 16'384;
 constexpr size_t kMaxListThreadCount = 8;
 constexpr size_t kMinPartKeyCount = 64;
+// etcd limits the sum of the operation counts of a transaction and of any one that is nested in it.
+constexpr size_t kOperationsPerNestedTransaction = MetadataTransaction::kMaxOperationCount / 2;
+// etcd applies this many in about 0.1 s, for which all replies of the leader wait.
+constexpr size_t kMaxChangeCount = 1024;
+static_assert(kMaxChangeCount <= kOperationsPerNestedTransaction * kOperationsPerNestedTransaction);
 // An estimate of what etcd stores for a change besides its key and value.
 constexpr uint64_t kChangeOverheadBytes = 256;
 constexpr uint64_t kFirstCompactionDivisor = 64;
@@ -104,6 +109,16 @@ std::vector<KeySpan> divide_keys(KeySpan keys) {
   return parts;
 }
 
+// Returns unconditional transactions that have the operations. They commit atomically with their parent.
+Json nest_operations(Json operations) {
+  Json transactions = Json::array();
+  for (size_t index = 0; index < operations.size(); ++index) {
+    transactions[index / kOperationsPerNestedTransaction]["request_txn"]["success"].push_back(
+        std::move(operations[index]));
+  }
+  return transactions;
+}
+
 Json encode_transaction(const MetadataTransaction& transaction) {
   Json request = {{"compare", Json::array()}, {"success", Json::array()}};
   for (const auto& [key, revision, value] : transaction.preconditions) {
@@ -117,11 +132,13 @@ Json encode_transaction(const MetadataTransaction& transaction) {
                                   {"result", "EQUAL"},
                                   {"value", absl::Base64Escape(*value)}});
   }
+  Json& operations = request["success"];
   for (const auto& [key, value] : transaction.changes) {
     Json operation = {{"key", absl::Base64Escape(key)}};
     if (value) operation["value"] = absl::Base64Escape(*value);
-    request["success"].push_back({{value ? "request_put" : "request_delete_range", std::move(operation)}});
+    operations.push_back({{value ? "request_put" : "request_delete_range", std::move(operation)}});
   }
+  if (operations.size() > MetadataTransaction::kMaxOperationCount) operations = nest_operations(std::move(operations));
   return request;
 }
 
@@ -401,6 +418,8 @@ Task<Result<int64_t>> EtcdStore::commit(MetadataTransaction transaction) {
   }
   co_return revision;
 }
+
+size_t EtcdStore::get_max_change_count() const { return kMaxChangeCount; }
 
 Task<> EtcdStore::compact(int64_t revision) {
   const Result<> result = co_await run_on_thread(runtime_.get_mailbox(),

@@ -41,6 +41,7 @@ class EtcdStore final : public MetadataStore {
   Task<Result<std::vector<MetadataEntry>>> list(std::string prefix) override;
   Task<Result<std::vector<MetadataEntry>>> read(std::vector<std::string> keys) override;
   Task<Result<int64_t>> commit(MetadataTransaction transaction) override;
+  size_t get_max_change_count() const override;
   Task<std::vector<ProbeResult>> probe_members() override;
   // For the later requests.
   void set_credentials(const std::vector<TlsCredentials>& credentials);

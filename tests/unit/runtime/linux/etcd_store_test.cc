@@ -114,6 +114,26 @@ TEST_F(EtcdStoreTest, PagesOfAListShowOneRevisionWhileKeysChange) {
   EXPECT_THAT(entries, testing::Each(testing::Field(&MetadataEntry::revision, entries.front().revision)));
 }
 
+TEST_F(EtcdStoreTest, LargestTransactionCommitsAtOneRevisionOrNotAtAll) {
+  start_members(1);
+  const int64_t revision = get_value(run(put("k-deleted", "value")));
+  MetadataTransaction transaction{.preconditions = {{"k-deleted", revision + 1}}};
+  const std::string value(MetadataTransaction::kMaxBytes / store->get_max_change_count() - 8, 'v');
+  while (transaction.changes.size() + 1 < store->get_max_change_count()) {
+    transaction.changes.push_back({fmt::format("k{:04}", transaction.changes.size()), value});
+  }
+  transaction.changes.push_back({.key = "k-deleted"});
+  ASSERT_GT(transaction.changes.size(), MetadataTransaction::kMaxOperationCount);
+  EXPECT_TRUE(has_error(run(store->commit(transaction)), ErrorCode::kConflict));
+  EXPECT_EQ(get_value(run(store->list("k"))).size(), 1);
+
+  transaction.preconditions.front().revision = revision;
+  EXPECT_EQ(get_value(run(store->commit(transaction))), revision + 1);
+  const std::vector<MetadataEntry> entries = get_value(run(store->list("k")));
+  EXPECT_EQ(entries.size(), transaction.changes.size() - 1);
+  EXPECT_THAT(entries, testing::Each(testing::FieldsAre(testing::_, value, revision + 1)));
+}
+
 TEST_F(EtcdStoreTest, ListOfSmallAndLargeDirectoriesHasEachKeyOnceAndInOrder) {
   start_members(1);
   std::vector<std::string> keys;
