@@ -1,5 +1,6 @@
 #include "controller/leader_term.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/escaping.h>
 
 #include <set>
@@ -27,6 +28,9 @@ constexpr Duration kRegistrationProbeTimeout = 1s;
 constexpr Duration kAdmissionTimeout = 750ms;
 constexpr Duration kQueryQuorumTimeout = 250ms;
 constexpr Duration kMapPollInterval = 20ms;
+// While requests wait, the interval of the policies is at least this multiple of their duration, up to the maximum.
+constexpr int kBusyPolicyIntervalFactor = 40;
+constexpr Duration kMaxBusyPolicyInterval = 3 * FailureDetector::kTickInterval + 100ms;
 // An outdated state is read again after this time, in case the operator has repaired etcd.
 constexpr Duration kOutdatedReloadInterval = 10s;
 
@@ -63,7 +67,7 @@ Result<> validate_heartbeat(const wire::NodeHeartbeatRequest& request) {
     return make_error(ErrorCode::kInvalidArgument, "machine {} has {} disks; the limit is {}", request.machine_name(),
                       request.disks_size(), kMaxDisksPerMachine);
   }
-  std::set<std::string_view> uuids;
+  absl::flat_hash_set<std::string_view> uuids(request.disks_size());
   for (const DiskRegistry::DiskReport& disk : request.disks()) {
     if (disk.uuid().size() > kMaxUuidBytes || disk.path().size() > kMaxTextBytes) {
       return make_error(ErrorCode::kInvalidArgument, "a disk's uuid exceeds {} bytes, or its path {} bytes",
@@ -83,6 +87,7 @@ LeaderTerm::LeaderTerm(Runtime& runtime, const ControllerSettings& settings, Met
       rpc_(rpc),
       initial_control_version_(leadership.record.control_version()),
       state_(runtime, settings, metadata, rpc, nodes, std::move(leadership)),
+      admission_(runtime, metadata.get_max_change_count()),
       tasks_(runtime) {
   state_.placement.set_busy_predicate([this] { return admission_.is_busy(); });
 }
@@ -117,9 +122,7 @@ Task<> LeaderTerm::load_and_tick(Task<Result<DecodedState>> read_state) {
     const bool is_late = admission_.is_overloaded() && state_.detector.get_overload_pause() > 0s;
     const Duration counted_time = is_late ? 0s : FailureDetector::kTickInterval;
     duration_without_holders_ = lacks_holders ? duration_without_holders_ + counted_time : 0s;
-    state_.slowness.tick();
-    state_.journals.tick();
-    state_.owner_monitor.tick();
+    tick_policies();
     if (state_.verifier.is_verified() && is_serving() && !lacks_holders) api::maintain_trash(state_);
     if (!state_.verifier.is_verified() || runtime_.now() - recorded_at < state_.settings.progress_interval) continue;
     state_.registry.record_progress();
@@ -128,6 +131,18 @@ Task<> LeaderTerm::load_and_tick(Task<Result<DecodedState>> read_state) {
   }
   co_await sleep_for(kOutdatedReloadInterval);
   end(state_.store.check_current().error());
+}
+
+// These visit all disks and journals, which takes tens of milliseconds in the largest cluster.
+void LeaderTerm::tick_policies() {
+  const TimePoint start_time = runtime_.now();
+  if (admission_.is_busy() && start_time < next_busy_policy_time_) return;
+  runtime_.count_event("controller.policies_evaluated");
+  state_.slowness.tick();
+  state_.journals.tick();
+  state_.owner_monitor.tick();
+  next_busy_policy_time_ =
+      start_time + std::min(kBusyPolicyIntervalFactor * (runtime_.now() - start_time), kMaxBusyPolicyInterval);
 }
 
 Task<> LeaderTerm::verify_and_lead() {

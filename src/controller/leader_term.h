@@ -105,6 +105,7 @@ class LeaderTerm {
   bool are_journals_encrypted() const;
   wire::GetClusterViewResponse get_view_changes(const wire::GetClusterViewRequest& request);
   Task<Result<>> wait_until_reply_is_safe(RequestKind kind, bool needs_confirmation, bool is_unavailable);
+  void tick_policies();
   Task<> verify_and_lead();
   Result<> admit_node_version(const wire::NodeHeartbeatRequest& request);
   Result<> check_cluster_id(const wire::NodeHeartbeatRequest& request);
@@ -144,7 +145,8 @@ class LeaderTerm {
   ControlState state_;
   CopyFilter copy_filter_{runtime_, state_.store, state_.registry, state_.detector};
   Duration duration_without_holders_{};
-  RequestAdmission admission_{runtime_};
+  TimePoint next_busy_policy_time_;
+  RequestAdmission admission_;
   Event has_enough_machines_;
   Event map_created_;
   Event loaded_;

@@ -14,8 +14,11 @@ constexpr Duration kOverloadDelay = 250ms;
 // The leader is busy for kBusyPeriod after a request has waited for kBusyDelay.
 constexpr Duration kBusyDelay = 100ms;
 constexpr Duration kBusyPeriod = 1s;
-// Each stages three keys per disk, so these fill about 5 transactions.
-constexpr uint32_t kRegistrationSlotCount = 16;
+// The transfer from a connection thread and the reply, which are not part of a request's measured time.
+constexpr Duration kRequestOverhead = 10us;
+// A registration stages three keys per disk, so those in the slots fill 2 to 5 transactions.
+constexpr size_t kMinRegistrationSlotCount = 16;
+constexpr size_t kChangesPerRegistrationSlot = 16;
 
 struct ClassLimits {
   uint32_t weight = 0;
@@ -52,8 +55,11 @@ Task<Result<Semaphore::Permit>> acquire_slot(Semaphore& slots) { co_return co_aw
 
 }  // namespace
 
-RequestAdmission::RequestAdmission(Runtime& runtime)
-    : runtime_(runtime), registration_slots_(kRegistrationSlotCount), slice_(kMinRequestSlice), tasks_(runtime) {
+RequestAdmission::RequestAdmission(Runtime& runtime, size_t max_change_count)
+    : runtime_(runtime),
+      registration_slots_(std::max(kMinRegistrationSlotCount, max_change_count / kChangesPerRegistrationSlot)),
+      slice_(kMinRequestSlice),
+      tasks_(runtime) {
   for (size_t index = 0; index < kRequestClassCount; ++index) {
     const uint32_t slot_count = get_limits(static_cast<RequestClass>(index)).slot_count;
     if (slot_count != 0) classes_[index].slots.emplace(slot_count);
@@ -111,25 +117,26 @@ Task<bool> RequestAdmission::wait_for_thread(ClassState& state, TimePoint deadli
   if (!backlog_start_time_ && !is_slice_used()) co_return true;
   QueuedRequest request;
   state.queue.push_back(request);
+  // A class gains no credit while it is idle, and keeps no debt beyond the end of a backlog.
+  state.virtual_time = std::max(state.virtual_time, virtual_time_);
   if (!backlog_start_time_) backlog_start_time_ = runtime_.now();
   request_queued_.notify_all();
   co_return co_await request.may_start.wait(deadline);
 }
 
-void RequestAdmission::start_next_request() {
-  const auto may_start = [](const ClassState& state) {
-    return !state.queue.empty() && state.remaining_start_count > 0;
-  };
-  if (std::ranges::none_of(classes_, may_start)) {
-    for (size_t index = 0; index < kRequestClassCount; ++index) {
-      classes_[index].remaining_start_count = get_limits(static_cast<RequestClass>(index)).weight;
-    }
-  }
-  const auto state = std::ranges::find_if(classes_, may_start);
-  STREW_CHECK(state != classes_.end());
-  --state->remaining_start_count;
+// The measured time may include other coroutines, so one request is charged at most a slice.
+Task<> RequestAdmission::run_next_request() {
+  const auto state = std::ranges::min_element(classes_, {}, [](const ClassState& candidate) {
+    return candidate.queue.empty() ? Duration::max() : candidate.virtual_time;
+  });
+  STREW_CHECK(!state->queue.empty());
+  virtual_time_ = state->virtual_time;
   state->queue.front().may_start.set();
   state->queue.pop_front();
+  const TimePoint start_time = runtime_.now();
+  co_await defer_until_idle();
+  const Duration cost = kRequestOverhead + std::min(runtime_.now() - start_time, kMaxRequestSlice);
+  state->virtual_time += cost / get_limits(static_cast<RequestClass>(state - classes_.begin())).weight;
 }
 
 // Each defer_until_idle() lets the runnable coroutines go first: the iteration's new requests join their queues, and a
@@ -141,11 +148,10 @@ Task<> RequestAdmission::dispatch_requests() {
     co_await yield_to_io();
     co_await defer_until_idle();
     slice_ = std::clamp(2 * (runtime_.now() - yield_time), kMinRequestSlice, kMaxRequestSlice);
-    while (has_queued_requests() && !is_slice_used()) {
-      start_next_request();
-      co_await defer_until_idle();
-    }
-    if (!has_queued_requests()) backlog_start_time_.reset();
+    while (has_queued_requests() && !is_slice_used()) co_await run_next_request();
+    if (has_queued_requests()) continue;
+    backlog_start_time_.reset();
+    virtual_time_ = std::ranges::max_element(classes_, {}, &ClassState::virtual_time)->virtual_time;
   }
 }
 

@@ -5,7 +5,8 @@
 //   leader wait before they stage anything, and the backlog of commits, which every reply waits for, is bounded.
 // - Requests start for a slice of each iteration of the event loop, so that a burst delays neither the commits nor the
 //   nodes' heartbeats, which never wait for the thread. The slice is twice as long as the other work, within limits.
-// - While requests wait for the thread, each class gets a share by its weight. So no class starves.
+// - While requests wait for the thread, each class gets a share of its time by weight. So no class starves, and
+//   expensive requests do not displace heartbeats.
 // - A request that is refused has not started.
 #pragma once
 
@@ -20,7 +21,8 @@ namespace strew {
 
 class RequestAdmission {
  public:
-  explicit RequestAdmission(Runtime& runtime);
+  // max_change_count is that of a transaction of the metadata store.
+  RequestAdmission(Runtime& runtime, size_t max_change_count);
 
   // Returns the request's slot, or kBusy well before the timeout of its caller.
   Task<Result<Semaphore::Permit>> admit_request(RequestClass request_class);
@@ -39,19 +41,20 @@ class RequestAdmission {
   struct ClassState {
     std::optional<Semaphore> slots;
     IntrusiveList<QueuedRequest> queue;  // The requests that wait only for the thread.
-    uint32_t remaining_start_count = 0;  // In the current round of the weighted round robin.
+    Duration virtual_time{};  // Advances by the thread time of each request from queue, divided by the weight.
   };
 
   bool has_queued_requests() const;
   bool is_slice_used();
   Task<bool> wait_for_thread(ClassState& state, TimePoint deadline);
-  void start_next_request();
+  Task<> run_next_request();
   Task<> dispatch_requests();
 
   Runtime& runtime_;
   std::array<ClassState, kRequestClassCount> classes_;
   Semaphore registration_slots_;
   TimePoint last_delay_time_ = TimePoint::min();
+  Duration virtual_time_{};  // Of the class of the last request that has left a queue, at its start.
   Duration slice_;
   TimePoint slice_start_time_;
   std::optional<TimePoint> backlog_start_time_;  // Set while requests wait for the thread.

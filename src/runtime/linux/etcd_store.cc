@@ -24,9 +24,7 @@ constexpr size_t kMaxListThreadCount = 8;
 constexpr size_t kMinPartKeyCount = 64;
 // etcd limits the sum of the operation counts of a transaction and of any one that is nested in it.
 constexpr size_t kOperationsPerNestedTransaction = MetadataTransaction::kMaxOperationCount / 2;
-// etcd applies this many in about 0.1 s, for which all replies of the leader wait.
-constexpr size_t kMaxChangeCount = 1024;
-static_assert(kMaxChangeCount <= kOperationsPerNestedTransaction * kOperationsPerNestedTransaction);
+static_assert(EtcdStore::kMaxChangeCount <= kOperationsPerNestedTransaction * kOperationsPerNestedTransaction);
 // An estimate of what etcd stores for a change besides its key and value.
 constexpr uint64_t kChangeOverheadBytes = 256;
 constexpr uint64_t kFirstCompactionDivisor = 64;
@@ -418,8 +416,6 @@ Task<Result<int64_t>> EtcdStore::commit(MetadataTransaction transaction) {
   }
   co_return revision;
 }
-
-size_t EtcdStore::get_max_change_count() const { return kMaxChangeCount; }
 
 Task<> EtcdStore::compact(int64_t revision) {
   const Result<> result = co_await run_on_thread(runtime_.get_mailbox(),

@@ -36,12 +36,15 @@ struct EtcdSettings {
 
 class EtcdStore final : public MetadataStore {
  public:
+  // etcd applies this many in about 0.1 s, for which all replies of the leader wait.
+  static constexpr size_t kMaxChangeCount = 1024;
+
   EtcdStore(LinuxRuntime& runtime, EtcdSettings settings);
 
   Task<Result<std::vector<MetadataEntry>>> list(std::string prefix) override;
   Task<Result<std::vector<MetadataEntry>>> read(std::vector<std::string> keys) override;
   Task<Result<int64_t>> commit(MetadataTransaction transaction) override;
-  size_t get_max_change_count() const override;
+  size_t get_max_change_count() const override { return kMaxChangeCount; }
   Task<std::vector<ProbeResult>> probe_members() override;
   // For the later requests.
   void set_credentials(const std::vector<TlsCredentials>& credentials);

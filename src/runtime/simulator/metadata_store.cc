@@ -7,9 +7,9 @@
 namespace strew {
 namespace {
 
-Result<> validate_transaction(const MetadataTransaction& transaction) {
-  if (std::max(transaction.changes.size(), transaction.preconditions.size()) >
-      MetadataTransaction::kMaxOperationCount) {
+Result<> validate_transaction(const MetadataTransaction& transaction, size_t max_change_count) {
+  if (transaction.changes.size() > max_change_count ||
+      transaction.preconditions.size() > MetadataTransaction::kMaxOperationCount) {
     return make_error(ErrorCode::kInvalidArgument, "the transaction has too many operations");
   }
   size_t size_bytes = 0;
@@ -78,7 +78,7 @@ Task<Result<int64_t>> SimulatedMetadataStore::commit(MetadataTransaction transac
     Result<int64_t> result;
     Event finished;
   };
-  CO_RETURN_IF_ERROR(validate_transaction(transaction));
+  CO_RETURN_IF_ERROR(validate_transaction(transaction, max_change_count_));
   CO_RETURN_IF_ERROR(co_await send_request());
   SeededRandom& random = events_.get_random();
   const bool is_delayed = random.generate_bool(faults_.delayed_commit_probability);

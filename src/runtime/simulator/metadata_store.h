@@ -40,7 +40,10 @@ class SimulatedMetadataStore : public MetadataStore {
   Task<Result<std::vector<MetadataEntry>>> list(std::string prefix) override;
   Task<Result<std::vector<MetadataEntry>>> read(std::vector<std::string> keys) override;
   Task<Result<int64_t>> commit(MetadataTransaction transaction) override;
+  size_t get_max_change_count() const override { return max_change_count_; }
 
+  // The default is lower than etcd's, so that small clusters also divide their changes among transactions.
+  void set_max_change_count(size_t count) { max_change_count_ = count; }
   void set_faults(const MetadataFaults& faults) { faults_ = faults; }
   // Partitions one process from the store, or ends that partition.
   void set_reachable(const Executor& process, bool is_reachable);
@@ -53,6 +56,7 @@ class SimulatedMetadataStore : public MetadataStore {
 
   EventQueue& events_;
   DurationRange latency_;
+  size_t max_change_count_ = MetadataTransaction::kMaxOperationCount;
   MetadataFaults faults_;
   std::set<const Executor*> partitioned_processes_;
   std::shared_ptr<Snapshot> state_ = std::make_shared<Snapshot>();  // Shared with the commits in flight.

@@ -1,9 +1,8 @@
 // A leader whose commits or whose thread are the bottleneck must not count its own delay against nodes and gateways.
-#include <gtest/gtest-spi.h>
-
 #include "protocol/journal_methods.h"
 #include "protocol/view_methods.h"
 #include "protocol/volume_methods.h"
+#include "runtime/linux/etcd_store.h"
 #include "tests/unit/controller/test_cluster.h"
 
 namespace strew {
@@ -62,16 +61,17 @@ TEST_F(LateLeaderTest, RegistrationsAfterAPowerLossCauseNoTimeoutAndNoSuspicion)
   EXPECT_EQ(count_events("term_started"), 1);
 }
 
-// A row of docs/known-issues.md: the last assertion is expected to fail. A commit took 70 ms at 1,000 machines on VMs,
-// where the registrations may take 10 of the 60 s. A fifth of those machines get a fifth of that time.
+// A commit took 70 ms at 1,000 machines on VMs, where the registrations may take 10 of the 60 s. A fifth of those
+// machines get a fifth of that time.
 TEST_F(LateLeaderTest, RegistrationsFitTheirShareOfTheTimeAfterAPowerLoss) {
+  metadata.set_max_change_count(EtcdStore::kMaxChangeCount);
   ASSERT_NO_FATAL_FAILURE(start_large_cluster());
   metadata.set_faults({.extra_latency = 35ms});
   const Duration start_time = simulator.get_time();
   restart_nodes();
   ASSERT_TRUE(simulator.run_until([&] { return have_all_nodes_registered(); }, 15s));
   const double registration_seconds = to_seconds(simulator.get_time() - start_time);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(registration_seconds, 2), "registration_seconds");
+  EXPECT_LE(registration_seconds, 2);
 }
 
 TEST_F(LateLeaderTest, FloodOfPollsRefusesNoPageOfTheMap) {
@@ -102,6 +102,18 @@ TEST_F(LateLeaderTest, RefusedHeartbeatsDoNotReplaceARecoverer) {
   EXPECT_GT(count_events("request_shed"), 5 * count_events("request_started"));
   EXPECT_EQ(count_events("takeover_started"), 1);
   EXPECT_EQ(count_events("term_started"), 1);
+}
+
+TEST_F(LateLeaderTest, SlowPoliciesRunLessOftenOnlyWhileRequestsWait) {
+  start_cluster();
+  wait_for_leader().process->set_event_cost("controller.policies_evaluated", 50ms);
+  uint64_t start_count = count_events("policies_evaluated");
+  simulator.run_for(10s);
+  EXPECT_GE(count_events("policies_evaluated") - start_count, 30);
+  overload_leader(kGetClusterView, {}, 1s);
+  start_count = count_events("policies_evaluated");
+  overload_leader(kGetClusterView, {}, 10s);
+  EXPECT_THAT(count_events("policies_evaluated") - start_count, testing::AllOf(testing::Ge(8), testing::Le(12)));
 }
 
 TEST_F(LateLeaderTest, ManyLateMachinesAreSuspectedOnlyAfterALongerSilence) {

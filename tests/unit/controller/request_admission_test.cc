@@ -21,6 +21,7 @@ class RequestAdmissionTest : public testing::Test {
         if (has_error(slot, ErrorCode::kBusy)) ++refusal_counts[request_class];
         if (!slot) co_return;
         ++start_counts[request_class];
+        leader.count_event(request_class == RequestClass::kDamageReport ? "test.damage_report" : "test.other_request");
         co_await sleep_for(commit_time);
       });
     }
@@ -28,7 +29,7 @@ class RequestAdmissionTest : public testing::Test {
 
   Simulator simulator{1};
   SimulatedProcess& leader = simulator.add_process("leader");
-  RequestAdmission admission{leader};
+  RequestAdmission admission{leader, MetadataTransaction::kMaxOperationCount};
   std::map<RequestClass, size_t> start_counts;
   std::map<RequestClass, size_t> refusal_counts;
 };
@@ -62,6 +63,17 @@ TEST_F(RequestAdmissionTest, BusyThreadIsSharedByWeight) {
   EXPECT_NEAR(start_counts[RequestClass::kGatewayLiveness], 68, 8);
   EXPECT_NEAR(start_counts[RequestClass::kLookup], 17, 4);
   EXPECT_NEAR(start_counts[RequestClass::kMaintenance], 4, 1);
+}
+
+TEST_F(RequestAdmissionTest, ExpensiveRequestsDoNotDisplaceCheapOnesOfAHigherWeight) {
+  leader.set_event_cost("test.damage_report", 2ms);
+  leader.set_event_cost("test.other_request", 50us);
+  send_requests(RequestClass::kDamageReport, 500, 0s);
+  send_requests(RequestClass::kGatewayLiveness, 8000, 0s);
+  simulator.run_for(2s);
+  EXPECT_EQ(refusal_counts[RequestClass::kGatewayLiveness], 0);
+  EXPECT_GT(refusal_counts[RequestClass::kDamageReport], 0);
+  EXPECT_GT(start_counts[RequestClass::kDamageReport], 10);
 }
 
 TEST(RequestGateTest, LimitsOnlyAClassThatTheLeaderHasJustRefused) {
