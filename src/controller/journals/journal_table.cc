@@ -331,8 +331,9 @@ void JournalTable::apply_node_heartbeat(const wire::NodeHeartbeatRequest& reques
   for (const uint64_t id : request.renewed_journals()) renewals[JournalId{id}] = observed_time;
   absl::erase_if(renewals, [&](const auto& entry) { return observed_time - entry.second > kRecentPeriod; });
   for (wire::NodeHeartbeatResponse::Disk& disk : *response.mutable_disks()) {
-    for (const uint64_t lane : lanes_.get_live_lanes(DiskId{disk.id()})) {
-      disk.add_live_lanes(lane);
+    const std::span<const uint64_t> live_lanes = lanes_.get_live_lanes(DiskId{disk.id()});
+    disk.mutable_live_lanes()->Add(live_lanes.begin(), live_lanes.end());
+    for (const uint64_t lane : live_lanes) {
       if (closed_lanes_.contains(lane)) disk.add_closed_lanes(lane);
     }
   }

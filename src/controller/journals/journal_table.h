@@ -8,6 +8,7 @@
 // - A lane is allocated in the transaction that records it, so an allocated lane that no journal lists is retired.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <map>
@@ -143,7 +144,7 @@ class JournalTable {
   VolumeCatalog& catalog_;
   LaneAllocator lanes_;
   AbsenceTracker absences_;
-  std::map<MachineId, RenewalTimes> renewals_;  // When each machine last reported a renewal of each lease.
+  absl::flat_hash_map<MachineId, RenewalTimes> renewals_;  // When each machine last reported a renewal of each lease.
   stored::JournalCounters counters_;
   std::map<JournalId, Journal> journals_;
   absl::flat_hash_map<JournalId, Journal*> journals_by_id_;  // A search of journals_ misses the cache a dozen times.

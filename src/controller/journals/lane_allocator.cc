@@ -26,8 +26,8 @@ DiskRank rank_disk(const DiskEntry& disk, const LaneRequirements& requirements) 
 // Sorts from best to worst.
 struct LaneAllocator::Candidate {
   DiskRank rank{};
-  size_t disk_overlap_count = 0;
-  size_t machine_overlap_count = 0;
+  ptrdiff_t disk_overlap_count = 0;
+  ptrdiff_t machine_overlap_count = 0;
   size_t disk_lane_count = 0;
   size_t machine_lane_count = 0;
   size_t proposal_index = 0;
@@ -84,19 +84,21 @@ bool LaneAllocator::is_optimal(const std::vector<Candidate>& members) const {
 std::vector<LaneAllocator::Candidate> LaneAllocator::select_members(const std::vector<DiskId>& proposals,
                                                                     const wire::JournalRecord& journal,
                                                                     const LaneRequirements& requirements) {
-  std::multiset<DiskId> own_disks;
-  std::multiset<MachineId> own_machines;
+  std::vector<DiskId> own_disks;
+  std::vector<MachineId> own_machines;
   for (const wire::Lane& lane : journal.lanes()) {
     for (const wire::Lane::Member& member : lane.members()) {
-      own_disks.insert(DiskId{member.disk()});
-      own_machines.insert(disks_.find_disk(DiskId{member.disk()})->machine);
+      own_disks.push_back(DiskId{member.disk()});
+      own_machines.push_back(disks_.find_disk(DiskId{member.disk()})->machine);
     }
   }
   std::vector<Candidate> candidates;
+  candidates.reserve(proposals.size());
   for (const DiskId id : proposals) {
     const DiskEntry& disk = *disks_.find_disk(id);
-    candidates.push_back({rank_disk(disk, requirements), own_disks.count(id), own_machines.count(disk.machine),
-                          lanes_by_disk_[id].size(), machine_lane_counts_[disk.machine], candidates.size(), id});
+    candidates.push_back({rank_disk(disk, requirements), std::ranges::count(own_disks, id),
+                          std::ranges::count(own_machines, disk.machine), get_live_lanes(id).size(),
+                          machine_lane_counts_[disk.machine], candidates.size(), id});
   }
   std::ranges::sort(candidates);
 
@@ -118,16 +120,23 @@ std::vector<LaneAllocator::Candidate> LaneAllocator::select_members(const std::v
 
 void LaneAllocator::add_lane(const wire::Lane& lane) {
   for (const wire::Lane::Member& member : lane.members()) {
-    lanes_by_disk_[DiskId{member.disk()}].insert(lane.id());
+    if (member.disk() >= lanes_by_disk_.size()) lanes_by_disk_.resize(member.disk() + 1);
+    std::vector<uint64_t>& lanes = lanes_by_disk_[member.disk()];
+    lanes.insert(std::ranges::upper_bound(lanes, lane.id()), lane.id());
     ++machine_lane_counts_[disks_.find_disk(DiskId{member.disk()})->machine];
   }
 }
 
 void LaneAllocator::remove_lane(const wire::Lane& lane) {
   for (const wire::Lane::Member& member : lane.members()) {
-    lanes_by_disk_[DiskId{member.disk()}].erase(lane.id());
+    std::erase(lanes_by_disk_.at(member.disk()), lane.id());
     --machine_lane_counts_[disks_.find_disk(DiskId{member.disk()})->machine];
   }
+}
+
+std::span<const uint64_t> LaneAllocator::get_live_lanes(DiskId disk) const {
+  if (std::to_underlying(disk) >= lanes_by_disk_.size()) return {};
+  return lanes_by_disk_[std::to_underlying(disk)];
 }
 
 // Failed disks stay on the ring, because a lane needs 12 members even when only 8 machines are up.
@@ -138,7 +147,7 @@ void LaneAllocator::update_ring() {
   if (ring_disks == ring_.get_disks()) return;
   ring_ = Ring(std::move(ring_disks));
   machine_lane_counts_.clear();
-  for (const RingDisk& disk : ring_.get_disks()) machine_lane_counts_[disk.machine] += lanes_by_disk_[disk.id].size();
+  for (const RingDisk& disk : ring_.get_disks()) machine_lane_counts_[disk.machine] += get_live_lanes(disk.id).size();
 }
 
 }  // namespace strew

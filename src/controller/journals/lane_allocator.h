@@ -1,12 +1,11 @@
 // Chooses the disks of new lanes, and knows the live lanes of each disk.
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/node_hash_map.h>
 
 #include <optional>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "controller/membership/rack_limit.h"
@@ -34,8 +33,9 @@ class LaneAllocator {
   void add_lane(const wire::Lane& lane);
   void remove_lane(const wire::Lane& lane);
   bool exceeds_rack_limit(const wire::Lane& lane) const { return rack_limit_.is_exceeded_by(lane); }
-  const absl::btree_set<uint64_t>& get_live_lanes(DiskId disk) { return lanes_by_disk_[disk]; }
-  bool has_live_lane(DiskId disk) const { return lanes_by_disk_.contains(disk) && !lanes_by_disk_.at(disk).empty(); }
+  // In ascending order. Valid until the next add_lane() or remove_lane().
+  std::span<const uint64_t> get_live_lanes(DiskId disk) const;
+  bool has_live_lane(DiskId disk) const { return !get_live_lanes(disk).empty(); }
 
  private:
   struct Candidate;
@@ -49,7 +49,7 @@ class LaneAllocator {
   RackLimit rack_limit_{disks_};
   Ring ring_;
   uint64_t ring_change_count_ = 0;
-  absl::node_hash_map<DiskId, absl::btree_set<uint64_t>> lanes_by_disk_;
+  std::vector<std::vector<uint64_t>> lanes_by_disk_;            // The index is the disk ID.
   absl::flat_hash_map<MachineId, size_t> machine_lane_counts_;  // Counted again with each new ring, as disks may move.
 };
 

@@ -9,7 +9,7 @@ const DiskEntry* DiskTable::find_disk(DiskId id) const {
 }
 
 wire::DiskInfo DiskTable::get_disk_info(DiskId id) const {
-  const DiskEntry& disk = disks_.at(id);
+  const DiskEntry& disk = *disks_by_id_.at(std::to_underlying(id));
   wire::DiskInfo info;
   info.set_id(std::to_underlying(id));
   info.set_machine(std::to_underlying(disk.machine));

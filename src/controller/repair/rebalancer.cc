@@ -25,10 +25,11 @@ uint64_t count_moved_bytes(const MeasuredRange& range, const Layout& targets) {
 }  // namespace
 
 Rebalancer::Rebalancer(const PlacementContext& context, RepairQueue& queue, RepairPlanning& planning,
-                       std::function<PlacementSummary()> get_summary)
+                       const RepairScanner& scanner, std::function<PlacementSummary()> get_summary)
     : context_(context),
       queue_(queue),
       planning_(planning),
+      scanner_(scanner),
       get_summary_(std::move(get_summary)),
       unsettled_disks_(context.store, "placement/unsettled/"),
       set_request_(context.store, "placement/set-request/"),
@@ -85,11 +86,10 @@ void Rebalancer::mark_unused_disks() {
 
 // A rebuild exceeds the limit if it has no other target.
 void Rebalancer::enforce_rack_limit() {
-  const PlacementSummary summary = get_summary_();
-  if (summary.over_rack_limit_range_count == 0) {
+  if (scanner_.count_ranges_over_rack_limit() == 0) {
     rack_retry_time_ = TimePoint::min();
-  } else if (summary.is_fully_redundant && unsettled_disks_.get_disks().empty() &&
-             context_.runtime.now() >= rack_retry_time_) {
+  } else if (unsettled_disks_.get_disks().empty() && context_.runtime.now() >= rack_retry_time_ &&
+             is_fully_redundant()) {
     rack_retry_time_ = context_.runtime.now() + context_.settings.rebalance_delay + kRackRetryInterval;
     mark_all_disks();
   }

@@ -14,6 +14,7 @@
 #include "controller/repair/placement_service.h"
 #include "controller/repair/repair_disk_markers.h"
 #include "controller/repair/repair_planning.h"
+#include "controller/repair/repair_scanner.h"
 #include "placement/map_rebalance_planner.h"
 
 namespace strew {
@@ -21,7 +22,7 @@ namespace strew {
 class Rebalancer {
  public:
   Rebalancer(const PlacementContext& context, RepairQueue& queue, RepairPlanning& planning,
-             std::function<PlacementSummary()> get_summary);
+             const RepairScanner& scanner, std::function<PlacementSummary()> get_summary);
 
   Task<Result<>> load();
   Task<> run();
@@ -54,6 +55,7 @@ class Rebalancer {
   const PlacementContext& context_;
   RepairQueue& queue_;
   RepairPlanning& planning_;
+  const RepairScanner& scanner_;
   std::function<PlacementSummary()> get_summary_;
   DiskMarkers unsettled_disks_;
   DiskMarkers set_request_;  // Has DiskId{} from request_machine_sets() until the rebalance has ended.

@@ -36,7 +36,7 @@ RepairCoordinator::RepairCoordinator(const PlacementContext& context)
       queue_(context, damage_log_, cleaner_),
       scanner_(context, queue_, damage_log_),
       planning_(context, queue_),
-      rebalancer_(context, queue_, planning_, [this] { return get_summary(); }) {}
+      rebalancer_(context, queue_, planning_, scanner_, [this] { return get_summary(); }) {}
 
 Task<Result<>> RepairCoordinator::load() {
   CO_RETURN_IF_ERROR(co_await cleaner_.load());

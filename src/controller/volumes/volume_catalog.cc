@@ -443,7 +443,7 @@ void VolumeCatalog::move_volume(const wire::MoveVolumesRequest::Move& move) {
   wire::VolumeRecord& record = *volume.durable.mutable_record();
   if (record.journal() != move.from_journal() || record.epoch() != move.from_epoch()) return;
   if (move.has_client_flag()) apply_client_flag(volume.get_id(), move.client_flag());
-  remove_from_indexes(volume);
+  remove_from_owner_indexes(volume);
   record.set_journal(move.to_journal());
   record.set_epoch(move.from_epoch() + 1);
   if (move.has_root()) {
@@ -460,7 +460,7 @@ void VolumeCatalog::move_volume(const wire::MoveVolumesRequest::Move& move) {
   } else {
     unchecked_ids_.erase(volume.get_id());
   }
-  add_to_indexes(volume);
+  add_to_owner_indexes(volume);
 }
 
 void VolumeCatalog::record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage) {
@@ -530,6 +530,12 @@ void VolumeCatalog::add_to_indexes(const Volume& volume) {
   tenants_.add_volume(volume.durable);
   if (volume.is_in_trash()) STREW_CHECK(trash_.emplace(volume.durable.fence_cursor(), id).second);
   if (volume.durable.parent_volume() != 0) clones_[get_parent_key(volume)].insert(id);
+  add_to_owner_indexes(volume);
+}
+
+void VolumeCatalog::add_to_owner_indexes(const Volume& volume) {
+  const wire::VolumeRecord& record = volume.get_record();
+  const VolumeId id{record.id()};
   if (record.journal() != 0) {
     ids_by_journal_[JournalId{record.journal()}].insert(id);
   } else if (!record.root().empty() || record.has_unchecked_chunks()) {
@@ -548,8 +554,13 @@ void VolumeCatalog::remove_from_indexes(const Volume& volume) {
     clones->second.erase(id);
     if (clones->second.empty()) clones_.erase(clones);
   }
+  remove_from_owner_indexes(volume);
+}
+
+void VolumeCatalog::remove_from_owner_indexes(const Volume& volume) {
+  const VolumeId id = volume.get_id();
   detached_volumes_.remove_volume(id);
-  const auto siblings = ids_by_journal_.find(JournalId{record.journal()});
+  const auto siblings = ids_by_journal_.find(JournalId{volume.get_record().journal()});
   if (siblings == ids_by_journal_.end()) return;
   siblings->second.erase(id);
   if (siblings->second.empty()) ids_by_journal_.erase(siblings);

@@ -8,6 +8,7 @@
 //   clones. Gateways, repair and sweep treat both like any other. No name opens them.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
@@ -184,6 +185,9 @@ class VolumeCatalog {
   void restart_traffic_counters(VolumeId id) { volumes_.at(id).traffic.Clear(); }
   void add_to_indexes(const Volume& volume);
   void remove_from_indexes(const Volume& volume);
+  // The part of those two that depends on the record's journal, root and has_unchecked_chunks.
+  void add_to_owner_indexes(const Volume& volume);
+  void remove_from_owner_indexes(const Volume& volume);
   void save_volume(const Volume& volume);
 
   Runtime& runtime_;
@@ -199,8 +203,8 @@ class VolumeCatalog {
   std::map<std::string, VolumeId> receiving_ids_by_name_;  // By the reserved name.
   VolumeId deferred_id_{};
   std::map<uint64_t, VolumeId> trash_;
-  std::map<JournalId, std::set<VolumeId>> ids_by_journal_;  // No set is empty.
-  std::map<SnapshotKey, std::set<VolumeId>> clones_;        // No set is empty.
+  absl::flat_hash_map<JournalId, std::set<VolumeId>> ids_by_journal_;  // No set is empty.
+  std::map<SnapshotKey, std::set<VolumeId>> clones_;                   // No set is empty.
   const std::set<VolumeId> no_clones_;
   // The tenants of erased volumes, whose gateways may still report traffic. The queue has the end of each entry.
   std::map<VolumeId, std::string> erased_volume_tenants_;
@@ -211,7 +215,7 @@ class VolumeCatalog {
   std::set<VolumeId> unchecked_ids_;
   uint64_t cursor_ = 0;
   uint64_t loaded_deletion_cursor_ = 0;  // The journals of the volumes that earlier terms deleted are unknown.
-  std::map<JournalId, uint64_t> change_cursors_;
+  absl::flat_hash_map<JournalId, uint64_t> change_cursors_;
 };
 
 }  // namespace strew
