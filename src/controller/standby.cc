@@ -7,6 +7,9 @@ namespace strew {
 namespace {
 
 constexpr Duration kFollowInterval = 250ms;
+// After a power loss the gateways return within this multiple of the time to load the state, or within the maximum.
+constexpr int kRestartPeriodFactor = 6;
+constexpr Duration kMaxRestartPeriod = 60s;
 
 // Each write of a controller adds one to both numbers.
 uint64_t count_foreign_writes(const Leadership& leader) { return leader.revision - leader.record.write_count(); }
@@ -15,6 +18,8 @@ uint64_t count_foreign_writes(const Leadership& leader) { return leader.revision
 
 Task<> Standby::run(std::string restarted_name) {
   uint64_t damaged_term = 0;  // Only a new leader reports the damage, so the state is not read again in this term.
+  std::optional<uint64_t> previous_term;
+  const bool has_restarted = !restarted_name.empty();
   TimePoint load_time = runtime_.now();
   for (int64_t previous_revision = 0;; co_await sleep_for(kFollowInterval)) {
     const Result<Leadership> leader = co_await read_leadership(metadata_);
@@ -23,23 +28,28 @@ Task<> Standby::run(std::string restarted_name) {
     if (!leader) continue;
     const bool is_renewed = previous_revision != 0 && previous_revision != leader->revision;
     previous_revision = leader->revision;
+    const uint64_t term = leader->record.term();
+    // A leader that has loaded the state during the election may make its first commit between two polls.
+    const bool has_missed_start = has_restarted && std::exchange(previous_term, term).value_or(term) != term;
     // After a power loss the former leader wins the election, but first waits some seconds for a standby.
     const bool is_former_leader =
         std::exchange(restarted_name, "") == leader->record.name() && estimate_load_time(leader->record) > 0s;
     if (state_) {
       (void)co_await advance_state(*leader);
-    } else if (!is_former_leader && leader->record.state_term() != leader->record.term()) {
+    } else if (!is_former_leader && (leader->record.state_term() != term || has_missed_start)) {
       // The leader is starting, maybe after a power loss. It needs all of etcd's time until the gateways are back.
-      load_time = runtime_.now() + estimate_load_time(leader->record);
-    } else if (is_former_leader ||
-               (is_renewed && runtime_.now() >= load_time && leader->record.term() != damaged_term)) {
+      const Duration load_duration = estimate_load_time(leader->record);
+      const Duration restart_period = std::min(kRestartPeriodFactor * load_duration, kMaxRestartPeriod);
+      load_time = runtime_.now() + std::max(load_duration, has_restarted ? restart_period : 0s);
+    } else if (is_former_leader || (is_renewed && runtime_.now() >= load_time && term != damaged_term)) {
       Result<DecodedState> state = co_await load_state();
       if (!state && state.error().code != ErrorCode::kCorrupt) continue;
       if (!state || !check_state_integrity(state->stored.source.record, state->stored.image)) {
-        damaged_term = leader->record.term();
+        damaged_term = term;
         continue;
       }
       state_ = std::move(*state);
+      runtime_.count_event("controller.standby_state_loaded");
       runtime_.get_logger().info("standby_ready control_version={}", state_->stored.source.record.control_version());
     }
   }

@@ -111,6 +111,17 @@ TEST_F(StandbyTest, RestartedLeaderLoadsALargeStateBeforeTheElectionEnds) {
   EXPECT_TRUE(call_api("GET", "/v1/volumes/v0"));
 }
 
+TEST_F(StandbyTest, StandbysLoadALargeStateOnlyAfterTheGatewaysHadTimeToReturn) {
+  ASSERT_NO_FATAL_FAILURE(store_large_state());
+  const uint64_t start_count = count_events("standby_state_loaded");
+  restart_controllers();
+  wait_for_leader();
+  simulator.run_for(8s);
+  EXPECT_EQ(count_events("standby_state_loaded") - start_count, 1) << "only the former leader has loaded it";
+  simulator.run_for(8s);
+  EXPECT_EQ(count_events("standby_state_loaded") - start_count, controllers.size());
+}
+
 TEST_F(StandbyTest, CopyDoesNotHideAKeyThatWasDeletedFromEtcd) {
   create_volume("a");
   simulator.run_for(1s);
