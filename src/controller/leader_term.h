@@ -65,7 +65,8 @@ class LeaderTerm {
       if constexpr (std::is_same_v<Request, wire::GatewayHeartbeatRequest>) {
         state_.journals.record_heartbeat_arrival(JournalId{request.journal()});
       }
-      CO_ASSIGN_OR_RETURN(slot, co_await admission_.admit_request(policy.request_class));
+      CO_ASSIGN_OR_RETURN(slot,
+                          co_await admission_.admit_request(policy.request_class, estimate_staged_bytes(request)));
       CO_RETURN_IF_ERROR(co_await wait_for_usable_state(kind));
     }
     if constexpr (std::is_same_v<Request, wire::ApiRequest>) {
@@ -86,6 +87,10 @@ class LeaderTerm {
   static bool is_refusal(const Result<wire::CheckCredentialsResponse>& response) {
     return !response || !response->revoked().empty();
   }
+
+  // A release stores the root that it carries.
+  static size_t estimate_staged_bytes(const wire::MoveVolumesRequest& request) { return request.ByteSizeLong(); }
+  static size_t estimate_staged_bytes(const google::protobuf::MessageLite& /*request*/) { return 0; }
 
   static RequestKind classify_request(const wire::ApiRequest& request);
   static RequestKind classify_request(const wire::NodeHeartbeatRequest& /*request*/) {

@@ -16,6 +16,8 @@ constexpr Duration kBusyDelay = 100ms;
 constexpr Duration kBusyPeriod = 1s;
 // The transfer from a connection thread and the reply, which are not part of a request's measured time.
 constexpr Duration kRequestOverhead = 10us;
+// The roots that the requests in the slots of kOwnership stage then fill about 2 transactions.
+constexpr size_t kBytesPerSlot = 2 * kKiB;
 // A registration stages three keys per disk, so those in the slots fill 2 to 5 transactions.
 constexpr size_t kMinRegistrationSlotCount = 16;
 constexpr size_t kChangesPerRegistrationSlot = 16;
@@ -34,7 +36,7 @@ constexpr ClassLimits get_limits(RequestClass request_class) {
     case RequestClass::kGatewayLiveness:
       return {.weight = 16};
     case RequestClass::kOwnership:
-      return {.weight = 16, .slot_count = 256};
+      return {.weight = 16, .slot_count = 1024};
     case RequestClass::kClientRecord:
       return {.weight = 8, .slot_count = 256};
     case RequestClass::kPoll:
@@ -51,7 +53,9 @@ constexpr ClassLimits get_limits(RequestClass request_class) {
   std::unreachable();
 }
 
-Task<Result<Semaphore::Permit>> acquire_slot(Semaphore& slots) { co_return co_await slots.acquire(); }
+Task<Result<Semaphore::Permit>> acquire_slots(Semaphore& slots, uint64_t count) {
+  co_return co_await slots.acquire(count);
+}
 
 }  // namespace
 
@@ -67,12 +71,14 @@ RequestAdmission::RequestAdmission(Runtime& runtime, size_t max_change_count)
   tasks_.spawn(dispatch_requests());
 }
 
-Task<Result<Semaphore::Permit>> RequestAdmission::admit_request(RequestClass request_class) {
+Task<Result<Semaphore::Permit>> RequestAdmission::admit_request(RequestClass request_class, size_t staged_bytes) {
   ClassState& state = classes_[std::to_underlying(request_class)];
   const TimePoint arrival_time = runtime_.now();
   const TimePoint deadline = arrival_time + kQueueTimeout;
   Result<Semaphore::Permit> slot;
-  if (state.slots) slot = co_await await_with_deadline(acquire_slot(*state.slots), deadline);
+  if (state.slots) {
+    slot = co_await await_with_deadline(acquire_slots(*state.slots, 1 + staged_bytes / kBytesPerSlot), deadline);
+  }
   bool may_start = slot.has_value();
   if (may_start && request_class != RequestClass::kNodeLiveness) may_start = co_await wait_for_thread(state, deadline);
   if (runtime_.now() - arrival_time >= kBusyDelay) last_delay_time_ = runtime_.now();
@@ -87,7 +93,7 @@ Task<Result<Semaphore::Permit>> RequestAdmission::admit_request(RequestClass req
 // A node takes any error but kUnavailable as a refusal of its registration.
 Task<Result<Semaphore::Permit>> RequestAdmission::admit_registration() {
   Result<Semaphore::Permit> slot =
-      co_await await_with_deadline(acquire_slot(registration_slots_), runtime_.now() + kQueueTimeout);
+      co_await await_with_deadline(acquire_slots(registration_slots_, 1), runtime_.now() + kQueueTimeout);
   if (slot) co_return std::move(slot);
   runtime_.count_event("controller.registration_deferred");
   co_return make_error(ErrorCode::kUnavailable, "the leader is registering other machines");

@@ -24,8 +24,8 @@ class RequestAdmission {
   // max_change_count is that of a transaction of the metadata store.
   RequestAdmission(Runtime& runtime, size_t max_change_count);
 
-  // Returns the request's slot, or kBusy well before the timeout of its caller.
-  Task<Result<Semaphore::Permit>> admit_request(RequestClass request_class);
+  // Returns the request's slot, or kBusy well before the timeout of its caller. Large staged_bytes take several slots.
+  Task<Result<Semaphore::Permit>> admit_request(RequestClass request_class, size_t staged_bytes = 0);
   // Returns the slot that a node's heartbeat needs to stage a registration, or kUnavailable.
   Task<Result<Semaphore::Permit>> admit_registration();
   bool has_waiting_registrations() const { return registration_slots_.has_waiters(); }

@@ -30,9 +30,12 @@ class RequestGate {
     std::atomic<TimePoint> limit_end_time = TimePoint::min();
   };
 
-  // Above the slots of the classes that stage changes, so that those always have a queue.
-  static constexpr uint32_t kMaxRequestCount = 384;
   static constexpr Duration kLimitPeriod = 2s;
+
+  // Above the slots of the classes that stage changes, so that those always have a queue.
+  static uint32_t get_max_request_count(RequestClass request_class) {
+    return request_class == RequestClass::kOwnership ? 1280 : 384;
+  }
 
   static bool is_exempt(RequestClass request_class) {
     using enum RequestClass;
@@ -47,7 +50,7 @@ template <typename Response>
 Task<Result<Response>> RequestGate::pass_request(RequestClass request_class, Task<Result<Response>> request) {
   if (is_exempt(request_class)) co_return co_await request;
   ClassState& state = classes_[std::to_underlying(request_class)];
-  if (state.request_count >= kMaxRequestCount && runtime_.now() < state.limit_end_time.load()) {
+  if (state.request_count >= get_max_request_count(request_class) && runtime_.now() < state.limit_end_time.load()) {
     runtime_.count_event("controller.request_refused_early");
     co_return make_error(ErrorCode::kBusy, "the leader is overloaded");
   }

@@ -13,11 +13,11 @@ class RequestAdmissionTest : public testing::Test {
   ~RequestAdmissionTest() override { leader.crash(); }
 
   // Each request keeps its slot for commit_time.
-  void send_requests(RequestClass request_class, size_t count, Duration commit_time) {
+  void send_requests(RequestClass request_class, size_t count, Duration commit_time, size_t staged_bytes = 0) {
     for (size_t index = 0; index < count; ++index) {
       leader.spawn([=, this]() -> Task<> {
         co_await yield_to_io();
-        const Result<Semaphore::Permit> slot = co_await admission.admit_request(request_class);
+        const Result<Semaphore::Permit> slot = co_await admission.admit_request(request_class, staged_bytes);
         if (has_error(slot, ErrorCode::kBusy)) ++refusal_counts[request_class];
         if (!slot) co_return;
         ++start_counts[request_class];
@@ -45,6 +45,15 @@ TEST_F(RequestAdmissionTest, StalledCommitBoundsOnlyTheClassThatWaitsForIt) {
   send_requests(RequestClass::kOwnership, 10, 0s);
   simulator.run_for(1ms);
   EXPECT_EQ(start_counts[RequestClass::kOwnership], 10);
+}
+
+TEST_F(RequestAdmissionTest, OneCommitServesManySmallChangesOfOwnershipButFewLargeOnes) {
+  send_requests(RequestClass::kOwnership, 2000, 1s);
+  simulator.run_for(2s);
+  EXPECT_EQ(std::exchange(start_counts[RequestClass::kOwnership], 0), 1024);
+  send_requests(RequestClass::kOwnership, 2000, 1s, 256 * kKiB);
+  simulator.run_for(2s);
+  EXPECT_EQ(start_counts[RequestClass::kOwnership], 7);
 }
 
 TEST_F(RequestAdmissionTest, BusyThreadIsSharedByWeight) {
@@ -96,7 +105,7 @@ TEST(RequestGateTest, LimitsOnlyAClassThatTheLeaderHasJustRefused) {
     EXPECT_FALSE(leader.run(gate.pass_request(request_class, serve_request(0s))));
   }
   EXPECT_EQ(count_started_requests(RequestClass::kLookup), 384);
-  EXPECT_EQ(count_started_requests(RequestClass::kOwnership), 1000);
+  EXPECT_EQ(count_started_requests(RequestClass::kClientRecord), 1000);
   EXPECT_EQ(count_started_requests(RequestClass::kGatewayLiveness), 1000);
   simulator.run_for(2s);
   EXPECT_EQ(count_started_requests(RequestClass::kLookup), 1000) << "a controller that hangs must let calls time out";
