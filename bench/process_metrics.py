@@ -4,8 +4,10 @@ import contextlib
 import os
 import re
 import signal
+import threading
+import time
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -74,6 +76,35 @@ def read_host_idle_seconds() -> float:
     """Returns the idle time of all cores together."""
     idle_ticks, io_wait_ticks = map(int, Path("/proc/stat").read_text().split()[4:6])
     return (idle_ticks + io_wait_ticks) / os.sysconf("SC_CLK_TCK")
+
+
+def read_host_stolen_seconds() -> float:
+    """Returns how long all cores together have waited for the hypervisor."""
+    return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
+
+
+@contextlib.contextmanager
+def sample_stolen_cores() -> Iterator[list[float]]:
+    """Yields a list that gets the mean number of stolen cores of each second. The last one may be shorter."""
+    samples: list[float] = []
+    has_ended = threading.Event()
+
+    def record_samples() -> None:
+        is_last = False
+        while not is_last:
+            start_time, start_stolen_seconds = time.monotonic(), read_host_stolen_seconds()
+            is_last = has_ended.wait(1)
+            # The counter has a resolution of 10 ms, so the divisor of a very short sample is rounded up.
+            samples.append((read_host_stolen_seconds() - start_stolen_seconds) /
+                           max(time.monotonic() - start_time, 0.1))
+
+    thread = threading.Thread(target=record_samples)
+    thread.start()
+    try:
+        yield samples
+    finally:
+        has_ended.set()
+        thread.join()
 
 
 def read_processor_name() -> str:

@@ -18,7 +18,8 @@ from bench.benchmark_cluster import (create_data_directory, create_load, create_
 from bench.focused_fill import fill_disks
 from bench.load_generator import LoadGenerator
 from bench.local_cluster import MIB, ClusterShape, LocalCluster, run_local_cluster
-from bench.process_metrics import read_host_idle_seconds, read_peak_memory_bytes, read_processor_name, sum_cpu_seconds
+from bench.process_metrics import (read_host_idle_seconds, read_peak_memory_bytes, read_processor_name,
+                                   sample_stolen_cores, sum_cpu_seconds)
 from bench.rebuild_measurement import (RebuildTimes, compute_shares, find_first_read_seconds, read_settled_disks,
                                        time_recovery)
 from bench.rebuild_profiles import PROFILES, SMALL_REQUEST_OPTIONS, Profile, draw_profile
@@ -101,7 +102,8 @@ class MainJob:
             idle_seconds = read_host_idle_seconds()
             sampled_nodes = [SampledNode(name, pid, cluster.get_log_path(name)) for name, pid in pids.items()
                              if pid in node_pids]
-            with self.print_breakdown(sampled_nodes) as recoveries, run.mark_interval():
+            with (self.print_breakdown(sampled_nodes) as recoveries, sample_stolen_cores() as stolen_cores,
+                  run.mark_interval()):
                 times = time_recovery(cluster, inject_fault, self.profile.timeout_seconds)
                 recoveries.append(times)
             idle_seconds = read_host_idle_seconds() - idle_seconds
@@ -116,7 +118,7 @@ class MainJob:
                        sum(disks_before[disk_id]["used_bytes"] for disk_id in disk_ids), times, shares, report,
                        times.detection_unix_time - times.detection_seconds - load_start_time,
                        find_first_read_seconds(cluster, times), node_cpu_seconds, leader_cpu_seconds,
-                       read_peak_memory_bytes(leader_pid), idle_seconds)
+                       read_peak_memory_bytes(leader_pid), idle_seconds, stolen_cores)
 
     def run(self, generator: random.Random) -> list[Rebuild]:
         profile = self.profile

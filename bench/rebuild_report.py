@@ -29,6 +29,7 @@ class Rebuild:
     leader_cpu_seconds: float
     leader_peak_memory_bytes: int
     host_idle_seconds: float
+    stolen_cores: list[float]  # For each second from the fault.
 
     @property
     def lost_bytes(self) -> int:
@@ -118,7 +119,8 @@ def format_rebuild(rebuild: Rebuild, profile: Profile) -> str:
             f"on {rebuild.node_cpu_seconds / seconds:.1f} cores; "
             f"leader {rebuild.leader_cpu_seconds / seconds:.2f} cores, "
             f"{rebuild.leader_peak_memory_bytes / MIB:.0f} MiB; {idle_cores:.1f} idle cores"
-            f"{' (the processor was the limit)' * (idle_cores < 0.1 * (os.cpu_count() or 1))}\n"
+            f"{' (the processor was the limit)' * (idle_cores < 0.1 * (os.cpu_count() or 1))}; "
+            f"{max(rebuild.stolen_cores):.1f} stolen cores in the worst second\n"
             f"  clients {(reads['count'] + writes['count']) / seconds:.0f} IOPS, "
             f"{(reads['bytes'] + writes['bytes']) / seconds / 1e6:.0f} MB/s; "
             f"p50: reads {reads['p50_us'] / 1000:.1f} ms, writes {writes['p50_us'] / 1000:.1f} ms; "
