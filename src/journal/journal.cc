@@ -27,6 +27,8 @@ constexpr Duration kStallThreshold = 1s;
 constexpr Duration kIdleCheckInterval = 100ms;
 // This many unused commit intervals are saved, so that a lightly loaded journal defers nothing.
 constexpr int kBurstBatchCount = 4;
+// While the mean quorum takes fewer commit intervals, a deferrable batch waits only briefly for those in flight.
+constexpr int kMaxPipelinedIntervalCount = 4;
 
 }  // namespace
 
@@ -111,8 +113,20 @@ TimePoint Journal::get_seal_time() const {
   if (count_sealed_batches() + 1 < batches_.size() || batch.size_bytes >= settings_.min_pipelined_batch_bytes) {
     return TimePoint::min();
   }
-  if (in_flight_count > 0 && last_batch_has_records_) return kNoDeadline;
-  return batch.is_deferrable && !commit_.is_marker_urgent() ? deferred_seal_time_ : TimePoint::min();
+  const bool follows_records = in_flight_count > 0 && last_batch_has_records_;
+  if (!batch.is_deferrable || commit_.is_marker_urgent()) return follows_records ? kNoDeadline : TimePoint::min();
+  const Duration interval = settings_.get_commit_interval();
+  // Overloaded nodes get no additional batches.
+  if (mean_quorum_latency_ >= kMaxPipelinedIntervalCount * interval) {
+    return follows_records ? kNoDeadline : deferred_seal_time_;
+  }
+  // An early marker leaves the last of max_batches_in_flight to new records.
+  if (commit_.is_marker_due() && count_sealed_batches() > 0 && in_flight_count + 1 < settings_.max_batches_in_flight) {
+    return std::min(deferred_seal_time_, batches_.front()->seal_time + interval);
+  }
+  if (!follows_records) return deferred_seal_time_;
+  // After a fast quorum this batch is the marker. Waiting for a slow one would give a write three quorums in turn.
+  return std::max(deferred_seal_time_, batches_[count_sealed_batches() - 1]->seal_time + interval / 2);
 }
 
 TimePoint Journal::predict_confirming_append() const {

@@ -19,7 +19,8 @@ struct JournalSettings {
   size_t max_batches_in_flight = 4;
   // A smaller batch waits until no other is in flight, because the cost of a batch is mostly fixed.
   uint64_t min_pipelined_batch_bytes = 128 * kKiB;
-  // Such batches are also this far apart on average, if all their records are deferrable.
+  // Such batches are also this far apart on average, if all their records are deferrable. Unless the nodes are
+  // overloaded, they then wait for the one in flight only until it is half this old.
   uint32_t commit_interval_us = 2000;
   // For the decoded batches of the journals that are being taken over. Others are read again on demand.
   uint64_t recovery_cache_bytes = 256 * kMiB;

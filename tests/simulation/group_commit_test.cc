@@ -61,6 +61,12 @@ class GroupCommitTest : public SessionFixture {
     return writer;
   }
 
+  void delay_appends(Duration delay) {
+    for (const ClusterMember& node : cluster.list_members(ClusterMember::Role::kNode)) {
+      simulator.get_network().set_link_delay(gateway, node.process, delay);
+    }
+  }
+
   const Duration interval = JournalSettings().get_commit_interval();
   SimulatedProcess& gateway = get_gateway(0);
   std::deque<Writer> writers;
@@ -83,6 +89,41 @@ TEST_F(GroupCommitTest, LightLoadIsNotDeferred) {
   simulator.run_for(1000 * interval);
   EXPECT_GT(writer.write_count, 150);
   EXPECT_LT(writer.max_latency, 2 * kMaxRoundTrip);
+}
+
+TEST_F(GroupCommitTest, WriteDoesNotWaitForASlowBatchInFlight) {
+  constexpr Duration kDelay = 5ms;
+  Writer writer{open_session(gateway, 0).value()};
+  simulator.run_for(1s);
+  delay_appends(kDelay);
+  for (int count = 0; count < 2; ++count) {
+    tasks.spawn(write_block(writer));
+    simulator.run_for(interval / 2);
+  }
+  gateway.run(tasks.join());
+  EXPECT_EQ(writer.write_count, 2);
+  EXPECT_LT(writer.max_latency, kDelay + kMaxRoundTrip);
+}
+
+TEST_F(GroupCommitTest, SlowQuorumsAtMostDoubleTheBatchesAndDelayNoMarker) {
+  constexpr Duration kDelay = 3ms;
+  delay_appends(kDelay);
+  const Writer& writer = start_open_loop(0, interval / 8);
+  const uint64_t initial_count = simulator.get_event_count("journal.batch_sealed");
+  simulator.run_for(300 * interval);
+  ASSERT_GT(writer.write_count, 2000);
+  EXPECT_LT(writer.get_mean_latency(), interval / 2 + 2 * (kDelay + kMaxRoundTrip));
+  EXPECT_LT(simulator.get_event_count("journal.batch_sealed") - initial_count, 2 * 300);
+}
+
+TEST_F(GroupCommitTest, OverloadedNodesGetOneSmallBatchPerRoundTrip) {
+  constexpr Duration kDelay = 15ms;
+  delay_appends(kDelay);
+  start_open_loop(0, interval);
+  simulator.run_for(20 * kDelay);
+  const uint64_t initial_count = simulator.get_event_count("journal.batch_sealed");
+  simulator.run_for(100 * kDelay);
+  EXPECT_NEAR(simulator.get_event_count("journal.batch_sealed") - initial_count, 100, 5);
 }
 
 class ClosedLoopTest : public GroupCommitTest, public testing::WithParamInterface<std::tuple<int, int>> {};
