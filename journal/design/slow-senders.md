@@ -1,5 +1,7 @@
 # Reading around a machine at half the speed
 
+The formula and the rule below have since been [corrected](../bugs/healthy-senders-were-named-slow.md).
+
 ## The problem
 
 On [200 separate machines](../measurements/where-the-time-goes.md), the last tenth of a rebuild's bytes took 41% and 52% of its time. Two to five VMs had lost 30 to 48% of their

@@ -63,12 +63,12 @@ All nodes had registered 7 s after the start. The map took 44 s, and health was 
 
 No request failed or was wrong. After the second failure, `strew verify` read 51.5 GiB in 251 s and found no problem, and a read of every block was right on three hosts. That of the fourth was cut off at 99.8% by a mistake below.
 
-**The first two failures came too early.** A node [opens its connections](../../docs/slow-machines.md#connections) to two machines per second, which takes 500 s at this size. Before that, a rebuild began with about 250 handshakes per node,
+**The first two failures came too early.** A node [opened its connections](../../docs/slow-machines.md#connections) to two machines per second, which took 500 s at this size ([since fixed](../bugs/rebuild-waited-for-handshakes.md)). Before that, a rebuild began with about 250 handshakes per node,
 with the [P-384 that these hosts prefer](../design/cipher.md), on a fifth of a core. In the first run, a sampled node's tasks waited 6 s for their first read. Senders then looked slow, and were read around at 8 bytes per byte.
 A real machine has at least 40 times the processor, and a real rebuild lasts minutes.
 
 **The rule for [slow senders](../design/slow-senders.md) named a fifth of the machines.** In the first run it named 182 machines, some of them at 0.9 to 1.0 of the median rate. Its cost of avoiding one more machine tends to zero as the avoided ones approach a fifth of 1,000,
-and it assumes that the others can carry the extra bytes, which 20 nodes on one saturated VM cannot. It was left as it is: with open connections, rebuilds read 3.1 to 3.8 bytes per byte.
+and it assumes that the others can carry the extra bytes, which 20 nodes on one saturated VM cannot. It has [since been corrected](../bugs/healthy-senders-were-named-slow.md). With open connections, rebuilds read 3.1 to 3.8 bytes per byte.
 
 ## Mistakes
 

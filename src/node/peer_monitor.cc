@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/node_methods.h"
-
 namespace strew {
 namespace {
 
@@ -15,8 +13,6 @@ constexpr size_t kMaxEchoBytes = kMiB;
 // The probes of an unreachable peer are skipped for this long, and repeat the last outcome.
 constexpr Duration kMinProbeBackoff = 100ms;
 constexpr Duration kMaxProbeBackoff = 10s;
-constexpr Duration kMinStandbyBackoff = 1s;
-constexpr Duration kMaxStandbyBackoff = 30s;
 
 }  // namespace
 
@@ -28,18 +24,14 @@ wire::TransferReport PeerMonitor::take_report() {
   // Payloads also wait for a peer that has stalled, but then little is in flight.
   report_.set_is_egress_saturated(egress.waiting_bytes > egress.window_bytes &&
                                   2 * egress.in_flight_bytes > egress.window_bytes);
+  if (const std::optional<size_t> count = standby_.get_peer_count_if_ready()) report_.set_standby_peer_count(*count);
   return std::exchange(report_, {});
 }
 
 void PeerMonitor::apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply) {
   if (reply.has_probe()) tasks_.spawn(run_probe(reply.probe()));
-  const auto backoff = standby_backoffs_.find(reply.peer_address());
-  if (backoff != standby_backoffs_.end() && backoff->second.is_active(runtime_.now())) return;
-  const bool has_capacity =
-      (connected_addresses_.size() + 1) * count_repair_threads() <= settings_.max_standby_connections;
-  if (has_capacity && !reply.peer_address().empty() && connected_addresses_.insert(reply.peer_address()).second) {
-    tasks_.spawn(keep_connected(reply.peer_address()));
-  }
+  if (!reply.peer_address().empty()) standby_.add_peer(reply.peer_address());
+  for (const std::string& address : reply.further_peer_addresses()) standby_.add_peer(address);
 }
 
 // The empty request keeps a handshake out of the measurement. The delay after it keeps the measured request from
@@ -50,7 +42,7 @@ Task<> PeerMonitor::run_probe(wire::LinkProbe probe) {
   result.set_outcome(wire::LinkProbeResult::UNREACHABLE);
   if (backoffs_[probe.machine()].is_active(runtime_.now())) {
     runtime_.count_event("node.probe_skipped");
-  } else if (!co_await send_echo(0, probe.address(), 0, kEchoTimeout)) {
+  } else if (!co_await send_echo(rpc_, 0, probe.address(), 0, kEchoTimeout)) {
     backoffs_[probe.machine()].try_start(runtime_.now(), kMinProbeBackoff, kMaxProbeBackoff);
   } else {
     backoffs_.erase(probe.machine());
@@ -59,7 +51,7 @@ Task<> PeerMonitor::run_probe(wire::LinkProbe probe) {
     const TimePoint start_time = runtime_.now();
     scheduling_delay_ += (std::min(start_time - planned_time, kEchoTimeout) - scheduling_delay_) / 4;
     const size_t size_bytes = std::min<size_t>(probe.size_bytes(), kMaxEchoBytes);
-    const Result<> answer = co_await send_echo(0, probe.address(), size_bytes, 2 * kEchoTimeout);
+    const Result<> answer = co_await send_echo(rpc_, 0, probe.address(), size_bytes, 2 * kEchoTimeout);
     result.set_outcome(answer ? wire::LinkProbeResult::ANSWERED : wire::LinkProbeResult::PAYLOAD_LOST);
     Duration latency = runtime_.now() - start_time;
     if (answer && probe.repeat_count() > 0) latency = co_await find_retransmission(probe, latency);
@@ -73,32 +65,11 @@ Task<Duration> PeerMonitor::find_retransmission(const wire::LinkProbe& probe, Du
   const TimePoint end_time = runtime_.now() + kMaxRepeatTime;
   for (uint32_t count = 0; count < probe.repeat_count() && runtime_.now() < end_time; ++count) {
     const TimePoint start_time = runtime_.now();
-    (void)co_await send_echo(0, probe.address(), 0, kEchoTimeout);
+    (void)co_await send_echo(rpc_, 0, probe.address(), 0, kEchoTimeout);
     const Duration latency = runtime_.now() - start_time;
     if (latency > 3 * probe_latency + kMinRetransmissionDelay) co_return latency;
   }
   co_return probe_latency;
-}
-
-// A peer that does not answer is dropped until the controller names it after its backoff.
-Task<> PeerMonitor::keep_connected(std::string address) {
-  for (size_t count = 1; co_await send_echo(count % count_repair_threads(), address, 0, CallOptions().timeout);
-       ++count) {
-    standby_backoffs_.erase(address);
-    if (count % count_repair_threads() == 0) co_await sleep_for(kStandbyEchoInterval);
-  }
-  standby_backoffs_[address].try_start(runtime_.now(), kMinStandbyBackoff, kMaxStandbyBackoff);
-  connected_addresses_.erase(address);
-}
-
-Task<Result<>> PeerMonitor::send_echo(size_t thread_rank, std::string address, size_t size_bytes, Duration timeout) {
-  Thread& thread = runtime_.get_thread(std::min(1 + thread_rank, runtime_.get_bulk_thread_count()));
-  return thread.run([&rpc = rpc_, peer = std::move(address), size_bytes, timeout]() -> Task<Result<>> {
-    CallOptions options{.timeout = timeout, .channel = Channel::kBackground};
-    if (size_bytes > 0) std::ranges::fill(options.payload.emplace_back(Buffer::allocate(size_bytes)), uint8_t{0});
-    CO_RETURN_IF_ERROR(co_await rpc.call(kEcho, peer, {}, std::move(options)));
-    co_return {};
-  });
 }
 
 }  // namespace strew

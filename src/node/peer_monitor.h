@@ -2,19 +2,22 @@
 #pragma once
 
 #include <map>
-#include <set>
-#include <string>
 
 #include "chunk/avoidance.h"
 #include "node/node_settings.h"
 #include "node/repair/repair_worker.h"
+#include "node/standby_connections.h"
 
 namespace strew {
 
 class PeerMonitor {
  public:
   PeerMonitor(Runtime& runtime, const NodeSettings& settings, RpcClient& rpc, RepairWorker& repair)
-      : runtime_(runtime), settings_(settings), rpc_(rpc), repair_(repair), tasks_(runtime) {}
+      : runtime_(runtime),
+        rpc_(rpc),
+        repair_(repair),
+        standby_(rpc, settings.max_standby_connections),
+        tasks_(runtime) {}
 
   // Returns what was observed since the previous call.
   wire::TransferReport take_report();
@@ -23,20 +26,15 @@ class PeerMonitor {
  private:
   Task<> run_probe(wire::LinkProbe probe);
   Task<Duration> find_retransmission(const wire::LinkProbe& probe, Duration probe_latency);
-  Task<> keep_connected(std::string address);
-  Task<Result<>> send_echo(size_t thread_rank, std::string address, size_t size_bytes, Duration timeout);
-  size_t count_repair_threads() const { return std::max<size_t>(1, runtime_.get_bulk_thread_count()); }
 
   Runtime& runtime_;
-  const NodeSettings& settings_;
   RpcClient& rpc_;
   RepairWorker& repair_;
   wire::TransferReport report_;
   Duration scheduling_delay_{};
   uint64_t reported_sent_bytes_ = 0;
-  std::set<std::string> connected_addresses_;
-  std::map<uint32_t, Avoidance> backoffs_;             // By machine ID.
-  std::map<std::string, Avoidance> standby_backoffs_;  // By address.
+  std::map<uint32_t, Avoidance> backoffs_;  // By machine ID.
+  StandbyConnections standby_;
   TaskScope tasks_;
 };
 

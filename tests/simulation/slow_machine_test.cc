@@ -367,6 +367,23 @@ TEST(UnevenDiskTest, VariationAmongHealthyDisksMarksNone) {
   EXPECT_EQ(test.simulator.get_event_count("controller.disk_avoided"), 0);
 }
 
+TEST(StandbyConnectionTest, AllNodesOfALargeClusterAreConnectedWithinSeconds) {
+  constexpr size_t kMachineCount = 64;
+  std::set<std::pair<size_t, size_t>> connected_pairs;
+  SimulatedCluster cluster(get_test_seed(),
+                           {.machine_count = kMachineCount, .gateway_count = 1, .controller_count = 1});
+  Simulator& simulator = cluster.get_simulator();
+  simulator.get_network().set_connection_observer([&](const SimulatedHost& client, const SimulatedHost& server) {
+    if (client.name.starts_with("node") && server.name.starts_with("node")) {
+      connected_pairs.emplace(client.index, server.index);
+    }
+    return nullptr;
+  });
+  ASSERT_TRUE(is_success(cluster.bring_up([](SimulatedProcess&, SessionProvider&) -> Task<> { co_return; })));
+  simulator.run_for(3s);
+  EXPECT_EQ(connected_pairs.size(), kMachineCount * kMachineCount);
+}
+
 TEST(StandbyConnectionTest, RebuildAfterAnIdlePeriodOpensNoConnectionToANode) {
   SlowCluster test(get_test_seed());
   test.append_chunks(50);

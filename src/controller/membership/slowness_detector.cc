@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "controller/membership/slow_senders.h"
-
 namespace strew {
 namespace {
 
@@ -32,6 +30,8 @@ constexpr uint64_t kMaxKindRatio = 4;
 constexpr double kMinSlowTimingSeconds = 0.1;
 // Each machine probes the same few others in turn, so that probes need no new connections.
 constexpr size_t kProbedPeerCount = 8;
+// For a node that lacks connections and is ready to open more. Any other gets one address.
+constexpr size_t kMaxPeerAddressesPerReply = 32;
 constexpr uint32_t kMinProbeBytes = 4 * kKiB;
 constexpr Duration kProbeLifetime = 5s;
 constexpr Duration kLateReportLifetime = 2s;
@@ -39,9 +39,8 @@ constexpr Duration kDeviceReferenceLifetime = 2s;
 constexpr Duration kMaxHeartbeatAge = 1s;
 // Per heartbeat. The queue of such a device explains a late read, even if its machine's link is idle.
 constexpr Duration kMinBusyDeviceTime = 250ms;
-// Of consecutive heartbeats. The moving average of a machine's rate then shows 87% of its capacity, even if it
-// was idle before.
-constexpr uint32_t kMinSaturatedCount = 6;
+// Of the median machine's large payloads.
+constexpr double kMinRepairFraction = 0.25;
 constexpr Duration kMinHoldTime = 2s;
 constexpr Duration kMaxHoldTime = 64s;
 constexpr Duration kUnprovenHoldTime = 60s;
@@ -103,19 +102,31 @@ void SlownessDetector::record_heartbeat(MachineId id, const wire::NodeHeartbeatR
                                     request.transfers().paced_sent_bytes()}));
   const TimePoint now = runtime_.now();
   // A moving average over about one second.
-  const double seconds = to_seconds(now - std::min(now, std::exchange(machine.heartbeat_time, now)));
+  const Duration interval = now - std::min(now, std::exchange(machine.heartbeat_time, now));
+  const double seconds = to_seconds(interval);
   machine.repair_bytes_per_second =
       (machine.repair_bytes_per_second + static_cast<double>(request.transfers().repair_received_bytes())) /
       (1 + seconds);
+  // A heartbeat that a disk's change has brought forward gives too low a rate, which hardly moves the median.
   machine.sent_bytes_per_second =
-      (machine.sent_bytes_per_second + static_cast<double>(request.transfers().paced_sent_bytes())) / (1 + seconds);
-  machine.saturated_count = request.transfers().is_egress_saturated() ? machine.saturated_count + 1 : 0;
+      static_cast<double>(request.transfers().paced_sent_bytes()) / std::max(seconds, to_seconds(kMaxHeartbeatAge) / 2);
+  if (!request.transfers().is_egress_saturated()) {
+    machine.saturated_rate.reset();
+  } else if (!machine.saturated_rate) {
+    machine.saturated_rate.emplace();  // The link may have been idle for most of this interval.
+  } else {
+    machine.saturated_rate->record_interval(interval, static_cast<double>(request.transfers().paced_sent_bytes()),
+                                            usual_sent_bytes_per_second_);
+  }
   machine.peak_bytes_per_second = std::max(machine.peak_bytes_per_second / (1 + seconds / 2),
                                            moved_bytes / std::max(seconds, to_seconds(kMaxHeartbeatAge) / 2));
   for (auto& [reporter, probe] : machine.probes) {
     if (now - probe.time > kMaxHeartbeatAge) continue;
     probe.bytes_per_second = std::max(probe.bytes_per_second, machine.peak_bytes_per_second);
   }
+  machine.standby_peer_count.reset();
+  if (request.transfers().has_standby_peer_count())
+    machine.standby_peer_count = request.transfers().standby_peer_count();
   machine.scheduling_delay_seconds = request.transfers().scheduling_delay_us() * 1e-6;
 }
 
@@ -189,10 +200,15 @@ void SlownessDetector::assign_peers(MachineId id, wire::NodeHeartbeatResponse& r
     return registry_.get_machines().at(members_[(member - members_.begin() + 1 + distance) % members_.size()]).record;
   };
   const size_t peer_count = members_.size() - 1;
-  const uint64_t count = machines_[id].assignment_count++;
-  if (const stored::Machine& peer = get_peer(count % members_.size()); !peer.is_silent()) {
-    response.set_peer_address(peer.address());
+  MachineState& machine = machines_[id];
+  const bool lacks_peers = machine.standby_peer_count.value_or(SIZE_MAX) < responsive_member_count_;
+  const size_t address_count = lacks_peers ? std::min(members_.size(), kMaxPeerAddressesPerReply) : 1;
+  for (size_t rank = 0; rank < address_count; ++rank) {
+    const stored::Machine& peer = get_peer(machine.announced_peer_count++ % members_.size());
+    if (peer.is_silent()) continue;
+    *(rank == 0 ? response.mutable_peer_address() : response.add_further_peer_addresses()) = peer.address();
   }
+  const uint64_t count = machine.assignment_count++;
   const stored::Machine& probed = get_peer(count % kProbedPeerCount * peer_count / kProbedPeerCount);
   // A link can be so slow that its machine is silent for most of the time.
   if (probed.is_silent() && !machines_[MachineId{probed.id()}].period.is_active()) return;
@@ -223,14 +239,17 @@ bool SlownessDetector::is_awaited(ReportTimes& late_reports) const {
 
 void SlownessDetector::tick() {
   members_.clear();
+  responsive_member_count_ = 0;
   for (const auto& [id, registered] : registry_.get_machines()) {
     MachineState& machine = machines_[id];
     if (!registered.disks.empty()) members_.push_back(id);
+    if (!registered.disks.empty() && !registered.record.is_silent()) ++responsive_member_count_;
     absl::erase_if(machine.probes, [&](const auto& probe) {
       return runtime_.now() - probe.second.time > kProbeLifetime || !is_reporter_trusted(probe.first);
     });
   }
   compare_recent_probes();
+  update_usual_sent_rate();
   evaluate_machines();
   update_device_references();
   publish_disks();
@@ -263,7 +282,7 @@ void SlownessDetector::evaluate_machines() {
     if (now - machine.heartbeat_time > kMaxHeartbeatAge) {
       machine.peak_bytes_per_second /= 2;
       machine.report_gap_time = now;
-      machine.saturated_count = 0;
+      machine.saturated_rate.reset();
     }
     if (machine.probes.size() < kMinReporterCount) continue;
     probe_seconds[id] = compute_median(machine.probes, [](const auto& probe) { return probe.second.seconds; });
@@ -288,7 +307,7 @@ void SlownessDetector::evaluate_machines() {
     if (!machine.period.is_active()) machine.saturated_bytes_per_second.reset();
     if (cause.empty() && slow_senders.contains(entry.first)) {
       cause = std::move(slow_senders.at(entry.first));
-      machine.saturated_bytes_per_second = machine.sent_bytes_per_second;
+      machine.saturated_bytes_per_second = machine.saturated_rate->get_bytes_per_second();
     }
     if (cause.empty()) {
       // Probes do not show a factor as small as that of a slow sender.
@@ -308,30 +327,42 @@ void SlownessDetector::evaluate_machines() {
   adjust_probe_size(reference.probe_seconds);
 }
 
-std::map<MachineId, std::string> SlownessDetector::find_slow_senders(size_t slow_count) const {
-  std::vector<std::pair<double, MachineId>> senders;
-  for (const MachineId id : members_) {
-    const MachineState& machine = machines_.at(id);
-    if (machine.saturated_count < kMinSaturatedCount || machine.period.is_active()) continue;
-    senders.emplace_back(machine.sent_bytes_per_second, id);
-  }
-  if (senders.empty()) return {};
+void SlownessDetector::update_usual_sent_rate() {
+  usual_sent_bytes_per_second_ = 0;
   const auto compute_median_rate = [this](double MachineState::* rate) {
     return compute_median(members_, [&](MachineId id) { return machines_.at(id).*rate; });
   };
-  const double usual_rate = compute_median_rate(&MachineState::sent_bytes_per_second);
-  if (std::min(usual_rate, compute_median_rate(&MachineState::repair_bytes_per_second)) < kMinProbeBytes) return {};
+  if (members_.empty()) return;
+  const double sent_rate = compute_median_rate(&MachineState::sent_bytes_per_second);
+  const double repair_rate = compute_median_rate(&MachineState::repair_bytes_per_second);
+  // The queue of a machine that mostly serves clients may wait for their links.
+  if (repair_rate >= std::max<double>(kMinProbeBytes, kMinRepairFraction * sent_rate)) {
+    usual_sent_bytes_per_second_ = sent_rate;
+  }
+}
+
+std::map<MachineId, std::string> SlownessDetector::find_slow_senders(size_t slow_count) const {
+  if (usual_sent_bytes_per_second_ < kMinProbeBytes) return {};
+  std::vector<std::pair<double, MachineId>> senders;
+  for (const MachineId id : members_) {
+    const MachineState& machine = machines_.at(id);
+    if (!machine.saturated_rate || machine.period.is_active() || machine.probes.empty()) continue;
+    // A link that moves its probes this fast has no queue. Its payloads wait for their receivers.
+    const double probe_seconds = compute_median(machine.probes, [](const auto& probe) { return probe.second.seconds; });
+    if (2.0 * probe_bytes_ > kRecoveredFactor * usual_sent_bytes_per_second_ * probe_seconds) continue;
+    senders.emplace_back(machine.saturated_rate->estimate_max_fraction(), id);
+  }
   std::ranges::sort(senders);
   std::vector<double> rate_fractions;
   rate_fractions.reserve(senders.size());
-  for (const auto& [rate, id] : senders) rate_fractions.push_back(rate / usual_rate);
+  for (const auto& [fraction, id] : senders) rate_fractions.push_back(fraction);
   senders.resize(count_senders_to_avoid(rate_fractions, slow_count, members_.size()));
   std::map<MachineId, std::string> causes;
-  for (const auto& [rate, id] : senders) {
+  for (const auto& [fraction, id] : senders) {
     causes[id] = fmt::format(
         "repair waits for it, and it sends {:.1f} MB/s where others send {:.1f}: check its network link and its "
         "processor load",
-        rate / 1e6, usual_rate / 1e6);
+        machines_.at(id).saturated_rate->get_bytes_per_second() / 1e6, usual_sent_bytes_per_second_ / 1e6);
   }
   return causes;
 }

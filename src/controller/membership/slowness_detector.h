@@ -16,6 +16,7 @@
 #include <vector>
 
 #include "controller/membership/disk_registry.h"
+#include "controller/membership/slow_senders.h"
 
 namespace strew {
 
@@ -40,7 +41,7 @@ class SlownessDetector {
 
   // Called after the registry has applied the heartbeat.
   void record_heartbeat(MachineId id, const wire::NodeHeartbeatRequest& request);
-  // Sets the response's probe and peer_address.
+  // Sets the response's probe and peer addresses.
   void assign_peers(MachineId id, wire::NodeHeartbeatResponse& response);
   // Called several times per second.
   void tick();
@@ -68,11 +69,13 @@ class SlownessDetector {
     bool has_failed_probes = false;  // At the latest evidence from probes.
     uint64_t start_id = 0;
     uint64_t assignment_count = 0;
+    uint64_t announced_peer_count = 0;
+    std::optional<size_t> standby_peer_count;  // As in its last TransferReport. A node also connects to itself.
     TimePoint heartbeat_time;
     TimePoint report_gap_time;           // When a heartbeat was last overdue. The rates lack the traffic of a lost one.
     double repair_bytes_per_second = 0;  // Received. The link moves at least this.
-    double sent_bytes_per_second = 0;    // Of large payloads, averaged in the same way.
-    uint32_t saturated_count = 0;        // Consecutive heartbeats with a queue for the outgoing link.
+    double sent_bytes_per_second = 0;    // Of large payloads, in the last heartbeat.
+    std::optional<SaturatedRate> saturated_rate;  // While each heartbeat reports a queue for the outgoing link.
     // While it is avoided as a slow sender, the rate of its saturated link.
     std::optional<double> saturated_bytes_per_second;
     // The link moves at most this in either direction. It also counts the devices, which can be ahead of the link.
@@ -118,6 +121,7 @@ class SlownessDetector {
 
   void compare_recent_probes();
   void evaluate_machines();
+  void update_usual_sent_rate();
   // Returns the causes of the machines that a rebuild should read around.
   std::map<MachineId, std::string> find_slow_senders(size_t slow_count) const;
   double estimate_capacity(const ProbeSample& probe) const;
@@ -133,7 +137,9 @@ class SlownessDetector {
   absl::node_hash_map<DiskId, DiskState> disks_;
   std::vector<MachineId> members_;                    // The machines that have a disk, in ascending order.
   std::array<DeviceReference, 2> device_references_;  // Of reads, and of writes.
+  size_t responsive_member_count_ = 0;                // Those of members_ that are not silent.
   double median_capacity_ = 0;
+  double usual_sent_bytes_per_second_ = 0;  // The median, or 0 unless most machines take part in a repair.
   uint32_t probe_bytes_ = kMaxProbeBytes;
   TimePoint probe_resize_time_ = TimePoint::min();
 };

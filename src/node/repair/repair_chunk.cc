@@ -106,7 +106,7 @@ void ChunkRebuilder::mark_late_fetches() {
     const bool is_impaired = !source.is_avoided && context_.is_impaired(disk);
     if (now < hedge_time_ && !is_impaired) continue;
     source.was_late = true;
-    context_.record_late_disk(disk);
+    context_.record_late_disk(disk, start_time_);
     const size_t extra_bytes = std::max(extra_decode_bytes_, get_stored_fragment_bytes(chunk_));
     if (!is_impaired && now < stall_time_ && !context_.try_spend_hedge_budget(extra_bytes)) continue;
     extra_decode_bytes_ = 0;
@@ -170,7 +170,7 @@ void ChunkRebuilder::record_read_failure(size_t index, ErrorCode code) {
   source.copies.erase(source.copies.begin());
   if (code != ErrorCode::kCorrupt && code != ErrorCode::kNotFound) {
     context_.get_runtime().count_event("repair.source_unreachable");
-    context_.record_unreachable_disk(disk);
+    context_.record_unreachable_disk(disk, start_time_);
     source.has_unreachable_copy = true;
     result_.unreachable_disks.insert(DiskId{disk.id()});
     if (is_scrub_ && layout_[index] == DiskId{disk.id()}) result_.outcome.present.reset(index);

@@ -125,18 +125,21 @@ bool RepairContext::try_avoid_disk(const wire::DiskInfo& disk, size_t extra_byte
          (is_in(late_disks_) && try_take_hedge_bytes(extra_bytes));
 }
 
-void RepairContext::record_unreachable_disk(const wire::DiskInfo& disk) {
+void RepairContext::record_unreachable_disk(const wire::DiskInfo& disk, TimePoint start_time) {
   const MutexLock lock(mutex_);
-  start_avoidance(unreachable_disks_, disk);
+  start_avoidance(unreachable_disks_, disk, start_time);
 }
 
-void RepairContext::record_late_disk(const wire::DiskInfo& disk) {
+void RepairContext::record_late_disk(const wire::DiskInfo& disk, TimePoint start_time) {
   const MutexLock lock(mutex_);
-  start_avoidance(late_disks_, disk);
+  start_avoidance(late_disks_, disk, start_time);
 }
 
-void RepairContext::start_avoidance(absl::flat_hash_map<uint32_t, Avoidance>& disks, const wire::DiskInfo& disk) {
-  unreported_late_disks_.insert(disk.id());
+void RepairContext::start_avoidance(absl::flat_hash_map<uint32_t, Avoidance>& disks, const wire::DiskInfo& disk,
+                                    TimePoint start_time) {
+  if (rpc_.get_handshake_end_time(disk.address(), Channel::kBackground) <= start_time) {
+    unreported_late_disks_.insert(disk.id());
+  }
   disks[disk.id()].try_start(runtime_.now(), settings_.min_source_avoidance, settings_.max_source_avoidance);
 }
 

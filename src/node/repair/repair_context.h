@@ -44,8 +44,10 @@ class RepairContext {
   // Also true if this node has recently found it unreachable, or late and the budget has extra_bytes for reading around
   // it.
   bool try_avoid_disk(const wire::DiskInfo& disk, size_t extra_bytes = 0);
-  void record_unreachable_disk(const wire::DiskInfo& disk);
-  void record_late_disk(const wire::DiskInfo& disk);
+  // The controller learns of neither if the request, which began at start_time on this thread, has waited for a
+  // handshake: that says nothing about the disk or its link.
+  void record_unreachable_disk(const wire::DiskInfo& disk, TimePoint start_time);
+  void record_late_disk(const wire::DiskInfo& disk, TimePoint start_time);
   // Reading around late sources makes others late, so it gets a fixed share of all bytes read.
   bool try_spend_hedge_budget(size_t extra_bytes);
   void clear_avoidance(const wire::DiskInfo& disk);
@@ -61,8 +63,8 @@ class RepairContext {
 
  private:
   void count_reads(uint32_t machine, uint32_t disk_id, int increment);
-  void start_avoidance(absl::flat_hash_map<uint32_t, Avoidance>& disks, const wire::DiskInfo& disk)
-      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void start_avoidance(absl::flat_hash_map<uint32_t, Avoidance>& disks, const wire::DiskInfo& disk,
+                       TimePoint start_time) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool try_take_hedge_bytes(size_t extra_bytes) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   CallOptions make_options(wire::TrafficClass traffic_class, BufferChain payload) const;
 

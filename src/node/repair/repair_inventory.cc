@@ -116,7 +116,7 @@ Task<Result<RangeInventory>> fence_and_list(RepairContext& context, const Range&
   }
   for (const DiskId disk : pending | std::views::keys) {
     context.get_runtime().count_event("repair.listing_abandoned");
-    context.record_unreachable_disk(disks.at(disk));
+    context.record_unreachable_disk(disks.at(disk), start_time);
   }
 
   RangeInventory inventory{.fenced_disks = std::move(fenced_disks)};

@@ -30,9 +30,23 @@ TEST(SlowSendersTest, ManyMachinesWithASlowerLinkAreNotAvoided) {
   EXPECT_EQ(count_avoided(std::vector(40, 0.5), 200), 0);
 }
 
-TEST(SlowSendersTest, FurtherMachineCostsLessOnceMostRangesLackASurvivor) {
-  EXPECT_EQ(count_avoided({0.6}, 24), 0);
-  EXPECT_EQ(count_avoided({0.6}, 24, 2), 1);
+TEST(SlowSendersTest, EachFurtherMachineMustBeSlower) {
+  EXPECT_EQ(count_avoided({0.6}, 1000), 1);
+  EXPECT_EQ(count_avoided({0.6}, 1000, 100), 0);
+  EXPECT_EQ(count_avoided({0.3}, 1000, 100), 1);
+}
+
+TEST(SlowSendersTest, MachinesNearTheMedianAreNotAvoidedTogetherWithSlowerOnes) {
+  std::vector<double> rate_fractions;
+  for (int rank = 0; rank < 100; ++rank) rate_fractions.push_back(0.7 + 0.003 * rank);
+  EXPECT_EQ(count_avoided(rate_fractions, 1000, 180), 0);
+}
+
+// In each round, 5 further machines of 1,000 share a host that has briefly lost 40% of its speed.
+TEST(SlowSendersTest, CauseThatMovesBetweenMachinesDoesNotHaveThemAllAvoided) {
+  size_t avoided_count = 0;
+  for (int round = 0; round < 40; ++round) avoided_count += count_avoided(std::vector(5, 0.6), 1000, avoided_count);
+  EXPECT_LE(avoided_count, 50);
 }
 
 class SlowSenderDetectionTest : public ControllerTest {
@@ -81,6 +95,31 @@ TEST_F(SlowSenderDetectionTest, MachineWithLessWorkOrABriefQueueIsNotSlow) {
     set_traffic(nodes[5], kUsualBytes / 4, round % 2 == 0);
     simulator.run_for(1200ms);
   }
+  EXPECT_EQ(count_events("machine_slow"), 0);
+}
+
+TEST_F(SlowSenderDetectionTest, SaturatedMachineThatStallsForASecondIsNotSlow) {
+  simulator.run_for(5s);
+  for (int round = 0; round < 3; ++round) {
+    set_traffic(nodes[5], 0, true);
+    simulator.run_for(1s);
+    set_traffic(nodes[5], kUsualBytes, true);
+    simulator.run_for(5s);
+  }
+  EXPECT_EQ(count_events("machine_slow"), 0);
+}
+
+TEST_F(SlowSenderDetectionTest, QueueForClientsBesideASmallRepairMakesNoSenderSlow) {
+  set_traffic(nodes[5], kUsualBytes / 2, true);
+  for (ScriptedNode& node : nodes) node.heartbeat.mutable_transfers()->set_repair_received_bytes(kUsualBytes / 100);
+  simulator.run_for(10s);
+  EXPECT_EQ(count_events("machine_slow"), 0);
+}
+
+TEST_F(SlowSenderDetectionTest, QueueOfALinkWhoseProbesShowSpareCapacityMakesNoSenderSlow) {
+  for (ScriptedNode& node : nodes) set_traffic(node, kUsualBytes / 30, true);
+  set_traffic(nodes[5], kUsualBytes / 60, true);
+  simulator.run_for(10s);
   EXPECT_EQ(count_events("machine_slow"), 0);
 }
 

@@ -346,6 +346,21 @@ TEST_F(RepairWorkerTest, BusySurvivorIsReadAroundOnlyWithinTheHedgeBudget) {
   EXPECT_LE(simulator.get_event_count("repair.clay_decoded_from_fewer"), 5);
 }
 
+TEST_F(RepairWorkerTest, SourceIsReportedAsLateUnlessItsHandshakeIsTheCause) {
+  for (int count = 0; count < 4; ++count) add_clay_chunk();
+  replace_failed_member(0, 13);
+  get_member(6).read_latency = 2s;
+  const auto silent_listener = process.listen("node:2").value();
+  wire::ReconcileRequest request = make_request();
+  request.set_optional_member_mask(kAllComplete - 1);
+  std::ranges::find(*request.mutable_disks(), 4U, &wire::DiskInfo::id)->set_address("node:2");
+  reconcile(request);
+  EXPECT_EQ(simulator.get_event_count("repair.listing_abandoned"), 1);
+  wire::TransferReport report;
+  worker.move_observations_to(report);
+  EXPECT_THAT(report.late_disks(), ElementsAre(7));
+}
+
 TEST_F(RepairWorkerTest, ClayRepairReplacesACorruptSurvivorToo) {
   corrupt_fragment(add_clay_chunk(), 5);
   replace_failed_member(0, 13);
