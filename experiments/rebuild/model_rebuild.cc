@@ -137,7 +137,12 @@ class Model {
       nodes_[nodes_.size() - index]->set_link_bandwidth(
           std::llround(1250e6 / divisor * options_.get("slow_percent", 50) / 100));
     }
+    for (SimulatedProcess* node : nodes_) {
+      const Duration max_jitter = static_cast<int64_t>(options_.get("jitter_us", 0)) * 1us;
+      simulator_.get_network().set_link_conditions(*node, {.max_jitter = max_jitter});
+    }
     is_loading_.set();
+    admin_.spawn(vary_links(1250e6 / divisor));
     simulator_.run_for(1500ms);
 
     latencies_ = {};
@@ -152,6 +157,7 @@ class Model {
     STREW_CHECK(simulator_.run_until([this] { return simulator_.get_event_count("controller.disk_failed") > 0; }));
     const Duration start_time = simulator_.get_time();
     admin_.spawn(trace_utilization());
+    admin_.spawn(record_progress());
     if (options_.values.contains("stop_ms")) {
       simulator_.run_for(static_cast<int64_t>(options_.get("stop_ms", 0)) * 1ms);
       nodes_[disks.at(kVictimId - 1).at("machine") == nodes_.back()->name ? 0 : nodes_.size() - 1]->pause();
@@ -176,6 +182,13 @@ class Model {
         static_cast<double>(simulator_.get_event_count("repair.read_bytes")) / written_bytes,
         simulator_.get_event_count("repair.read_hedged"), simulator_.get_event_count("controller.machine_slow"),
         format_percentiles(latencies_[0]), format_percentiles(latencies_[1]), steady_latencies);
+    const auto find_seconds = [&](double fraction) {
+      return to_seconds(get_poll_interval()) *
+             static_cast<double>(std::ranges::lower_bound(progress_, fraction * written_bytes) - progress_.begin());
+    };
+    fmt::print("  limit {:.2f} s; 50%, 90% and 99% of the bytes after {:.2f}, {:.2f} and {:.2f} s\n",
+               2.75 * written_bytes / static_cast<double>(nodes_.size() * hardware_.link_bandwidth), find_seconds(0.5),
+               find_seconds(0.9), find_seconds(0.99));
     if (options_.get("trace_ms", 0) == 0) return;
     fmt::print("{}", trace_);
     for (const auto& [name, count] : simulator_.get_event_counts()) {
@@ -304,6 +317,25 @@ class Model {
     }
   }
 
+  // Every vary_ms, each group of host_nodes links draws a new rate, up to vary_percent below bytes_per_second.
+  Task<> vary_links(double bytes_per_second) {
+    const auto host_node_count = static_cast<size_t>(options_.get("host_nodes", 1));
+    while (options_.values.contains("vary_percent")) {
+      double fraction = 1;
+      for (size_t index = 0; index + options_.get("slow_machines", 0) < nodes_.size(); ++index) {
+        if (index % host_node_count == 0) fraction = 1 - draw_fraction(admin_) * options_.get("vary_percent", 0) / 100;
+        nodes_[index]->set_link_bandwidth(std::llround(fraction * bytes_per_second));
+      }
+      co_await sleep_for(static_cast<int64_t>(options_.get("vary_ms", 1e6)) * 1ms);
+    }
+  }
+
+  Task<> record_progress() {
+    for (;; co_await sleep_for(get_poll_interval())) {
+      progress_.push_back(static_cast<double>(simulator_.get_event_count("repair.written_bytes")));
+    }
+  }
+
   // Records the mean and the highest utilization of the outgoing links, the incoming links and the disks.
   Task<> trace_utilization() {
     using Counters = std::array<std::vector<uint64_t>, 3>;
@@ -386,6 +418,7 @@ class Model {
   Buffer data_ = Buffer::allocate_zeroed(kChunkBytes);
   Event is_loading_;
   std::string trace_;
+  std::vector<double> progress_;                    // The rebuilt bytes after each poll interval.
   std::array<std::vector<Duration>, 2> latencies_;  // Of reads and of writes.
 };
 
