@@ -53,14 +53,18 @@ class DiskDamageTest : public SessionFixture {
   }
   // Damages one fragment of each chunk, each on another of the disks after the first.
   void damage_each_chunk(const std::function<void(SimulatedDisk&, uint64_t offset)>& damage) {
-    size_t chunk_index = 0;
-    for (size_t index = 1; index < cluster.get_settings().machine_count && chunk_index < kChunkCount; ++index) {
-      const std::optional<uint64_t> offset = find_data_sector(index, chunk_index);
-      if (!offset) continue;
-      damage(get_disk(index), *offset);
-      ++chunk_index;
+    std::set<size_t> damaged_chunks;
+    for (size_t index = 1; index < cluster.get_settings().machine_count; ++index) {
+      for (size_t chunk_index = 0; chunk_index < kChunkCount; ++chunk_index) {
+        if (damaged_chunks.contains(chunk_index)) continue;
+        const std::optional<uint64_t> offset = find_data_sector(index, chunk_index);
+        if (!offset) continue;
+        damage(get_disk(index), *offset);
+        damaged_chunks.insert(chunk_index);
+        break;
+      }
     }
-    ASSERT_GT(chunk_index, kParityFragmentCount);
+    ASSERT_GT(damaged_chunks.size(), kParityFragmentCount);
   }
   void flip_bit_in_each_chunk() {
     damage_each_chunk([](SimulatedDisk& disk, uint64_t offset) { disk.flip_bit(offset); });
