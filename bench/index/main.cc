@@ -13,6 +13,7 @@
 #include "cli/allocator.h"
 #include "cli/config.h"
 #include "protocol/api_methods.h"
+#include "protocol/conversions.h"
 #include "protocol/journal_methods.h"
 #include "protocol/volume_methods.h"
 #include "runtime/linux/linux_runtime.h"
@@ -156,6 +157,7 @@ class IndexBenchmark {
     open.set_gateway_name("first");
     open.set_address(make_gateway_settings("first").advertised_address);
     open.set_request_id(1);
+    *open.mutable_cluster_versions() = to_wire(runtime_.get_version_gate().get_supported_versions());
     CO_ASSIGN_OR_RETURN(const wire::JournalRecord journal, co_await controller_.call(kOpenJournal, open));
     wire::MoveVolumesRequest request;
     request.set_caller_journal(journal.id());
