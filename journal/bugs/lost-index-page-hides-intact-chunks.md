@@ -1,19 +1,34 @@
-# A lost index page hides intact chunks: open
+# A lost index page hid intact chunks
 
-**Found by** the project's own list of limits. Beyond the fault bound, a page of the index base is lost as often as a data block is, and its up to 512 extents return EIO although most of their chunks are intact.
+**Found by** the project's own list of limits. Beyond the fault bound, a page of the index base was lost as often as a data block is, and its up to 512 extents returned EIO although most of their chunks were intact.
 
-**Attempt.** The format already allows a copy of a stream's blocks in each data fragment, which directories use, and 0.3.0 reads any number of such chunks. So passing 0 instead of `directory_offset` to
-`finish_stream` in `BaseBuilder::write_full_segments` lets every page survive the loss of any 7 fragments. One run each, on real processes:
+**Cause.** Runs, directories and segment lists had a copy in each data fragment. The pages had none.
 
-| | One copy | 8 copies |
+**Fix.** The pages of a base's first 16,777,216 extents have the copies too, and so survive the loss of any 7 fragments. That is every page of a volume of up to 64 GiB, of a TiB in extents of 64 KiB, and
+of 16 TiB in extents of 1 MiB. The format is unchanged, since 0.3.0 reads any number of replicated chunks. A segment of an earlier release gets its copies when a merge rewrites it.
+
+After 5 of 16 machines were destroyed, 7 of 48 volumes could not read an intact chunk without the copies, and none with them (one run each, on real processes).
+
+**Cost.** Pages take about 61 bytes per extent instead of 7.6, which is 1.5% of a wholly fragmented volume. The table is from `bench.large_volume`: random 4 KiB writes to such a volume under GC, one run each on a shared host.
+
+| One copy, 8 copies | 2 GiB | 32 GiB |
 |---|---|---|
-| Volumes of 48 that cannot read an intact chunk after 5 of 16 machines are destroyed | 7 | 0 |
-| Index blocks written for 256 MiB with every second block trimmed, in 4 merges and 4 runs | 470 | 872 |
+| Index bytes per byte of data chunks | 2.3%, 6.7% | 3.3%, 13.1% |
+| Bytes written per client byte, counting 1 for the journal, before coding | 2.76, 2.84 | 3.15, 3.35 |
+| Gateway CPU per write, us | 30.9, 30.5 | 32.2, 34.4 |
 
-**Why it is not in the product.** Runs, which have their copies already, are most of those blocks. The pages themselves cost 8 times as much. Random writes to a large volume rewrite the whole base, which
-[takes up to a fifth of the data's bytes](../design/index-segments.md), and half at 16 TiB. By calculation that becomes 1.6 and 4 times the data, for every such volume and all the time. Neither the benchmarks nor the tests of space were run with it.
+By calculation, the copies add the most to a base of 16 to 96 million extents: 0.21 bytes per byte that clients write, beside the 2 or more that the journal, the flush and GC write. For a fragmented TiB they add 0.08.
+A gateway whose overlays exceed half of `gateway.index_memory` merges sooner, and then pays more.
 
-**Left to try:** the copies only for bases below a size, where merges are a few percent of the writes. Or each block's address in its fragment, from which a tool could rebuild a page. That alone
-cannot tell whether a later trim or a write to a lost chunk has replaced the block, so it could return old data.
+**What stays open.** The pages beyond that limit have one copy.
 
-**Test:** `test_intact_data_is_readable_after_the_loss_of_an_index_page`, which is expected to fail.
+| Option | Why not |
+|---|---|
+| Copies of all pages | A merge of a large base rewrites 96 extents per change. By calculation it would write 1.4 times the clients' bytes for a fragmented TiB, and 4 times at 16 TiB. |
+| Copies whenever a merge has enough changes to pay for them | The idle merge of a small overlay would remove them again, so no size would have a guarantee. |
+| A 3+5 code across the data fragments, not built | It writes 2.7 times the bytes to survive one more failure than the data, and needs a new format. |
+| Each block's address in its fragment, from which a tool rebuilds a page | It cannot tell whether a later trim or a write to a lost chunk has replaced the block, so it could return old data. |
+
+No number of copies removes the case: with all 8 data fragments gone, a page is still lost.
+
+**Tests:** `SegmentedIndexTest.PagesSurviveWithAnyOneDataFragment`, and `test_intact_data_is_readable_after_the_loss_of_an_index_page`.
