@@ -11,6 +11,9 @@ Both were examined again in the code for 0.3.1. No fix was built, and their test
 | An unguessable export name | Volumes open by their plain name in the manual, and each existing URI would have to keep working. |
 | `--nbd-tls` in the package | It separates guests, and is the documented remedy. But every guest's configuration needs credentials first, and a gateway key cannot serve it. |
 
+No default can separate guests while the manual's commands keep working. Its QEMU and libvirt configurations give a client no secret, and libvirt runs all guests as one user. So the gateway gets the same
+user, group and bytes from a volume's guest as from another guest that names that volume. Telling them apart needs a secret or a user per guest in each guest's configuration, which is what `--nbd-tls` and `--user` are.
+
 ## A snapshot of 0.2.0 that has clones stays plaintext
 
 The [three earlier options](plaintext-migration.md#what-stays-snapshots-with-clones) still fail, and so do two more.
