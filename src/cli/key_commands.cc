@@ -168,6 +168,9 @@ Result<> show_key_status(const Config& config, OutputFormat format) {
   if (const auto nqns = list_texts(get_field(status, "nvme_hosts_with_previous_secrets")); !nqns.empty()) {
     fmt::print("\nNVMe hosts that are connected with the previous key: {}\n", join_first_names(nqns));
   }
+  if (const size_t disk_count = get_field(status, "disks_with_retired_key").size(); disk_count > 0) {
+    fmt::print("\nDisks that have not yet erased the wrapping by a retired key: {}\n", disk_count);
+  }
   if (get_field(status, "gateway_keys").empty()) return {};
   fmt::print("\n");
   print_rows(format, get_field(status, "gateway_keys"), {"name", "id", "is_revoked"});

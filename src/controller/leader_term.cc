@@ -286,6 +286,7 @@ Task<Result<wire::NodeHeartbeatResponse>> LeaderTerm::apply_heartbeat(wire::Node
   state_.verifier.add_checked_machine(MachineId{response.machine()});
   state_.journals.apply_node_heartbeat(request, response);
   response.set_are_journals_encrypted(are_journals_encrypted());
+  response.set_key_retirement_id(state_.data_keys.get_retirement_id());
   for (auto& disk : *response.mutable_disks()) disk.set_state(state_.disks.find_disk(DiskId{disk.id()})->state);
   if (has_map() || state_.disks.get_machines().size() >= kFragmentCount) has_enough_machines_.set();
   if (!co_await has_enough_machines_.wait(runtime_.now() + kAdmissionTimeout)) {

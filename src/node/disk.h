@@ -102,7 +102,7 @@ class Disk {
     FragmentStore fragments;
     LaneStore lanes;
     ControlLogStore control_log{io, catalog};
-    PlaintextEraser plaintext_eraser{io, catalog, lanes, control_log};
+    PlaintextEraser plaintext_eraser{io, superblock, catalog, lanes, control_log};
   };
 
   // The controller's latest answer.
@@ -113,6 +113,7 @@ class Disk {
     uint64_t min_generation = 0;
     uint64_t control_version = 0;
     ClusterVersion cluster_version = 0;
+    uint64_t key_retirement_id = 0;
   };
 
   struct alignas(uint64_t) Identity {

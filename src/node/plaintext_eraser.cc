@@ -14,6 +14,15 @@ constexpr size_t kSkippedExtentsPerYield = 256;
 
 }  // namespace
 
+void PlaintextEraser::request_key_erasure(uint64_t retirement_id) {
+  if (retirement_id == 0 || retirement_id == superblock_.get().key_retirement_id ||
+      !control_log_.starts_after_retirement(retirement_id)) {
+    return;
+  }
+  requested_retirement_id_ = retirement_id;
+  catalog_.set_erasing_keys(true);
+}
+
 // Ends when the disk fails.
 Task<Result<>> PlaintextEraser::run() {
   PlaintextMap& map = catalog_.get_plaintext_map();
@@ -22,15 +31,34 @@ Task<Result<>> PlaintextEraser::run() {
     co_await sleep_for(kPlaintextPassInterval);
     CO_RETURN_IF_ERROR(Result<>(io_.get_status()));
     if (io_.is_out_of_space()) continue;
+    if (marked_retirement_id_ != requested_retirement_id_) {
+      marked_retirement_id_ = requested_retirement_id_;
+      CO_RETURN_IF_ERROR(
+          co_await map.add_non_fragment_sectors(catalog_.get_state(), superblock_.get().get_areas().data));
+    }
     // A step that finds no space under a sparse device is repeated by the next pass.
     if (!co_await erase_free_space()) continue;
     // The leader's appends wait for this, so it must not wait behind the clients.
     const auto erase_lent_extent = [this](DiskExtent extent) { return erase_extent(extent, wire::TRAFFIC_CLIENT); };
     if (!co_await control_log_.erase_plaintext(kMaxErasedSectors, erase_lent_extent)) continue;
     if (!are_journals_encrypted_ || !co_await lanes_.vacate_plaintext_segments()) continue;
-    if (map.get_sector_count() + catalog_.get_state().fragments.get_plaintext_sector_count() > 0) continue;
+    if (map.get_sector_count() > 0) continue;
+    if (marked_retirement_id_ != 0) CO_RETURN_IF_ERROR(co_await record_key_erasure());
+    if (catalog_.get_state().fragments.get_plaintext_sector_count() > 0) continue;
     CO_RETURN_IF_ERROR(co_await catalog_.record_plaintext_erasure());
   }
+}
+
+// The sync covers the records and the data of the fragments that have overwritten marked sectors.
+Task<Result<>> PlaintextEraser::record_key_erasure() {
+  CO_RETURN_IF_ERROR(co_await catalog_.sync());
+  CO_RETURN_IF_ERROR(co_await superblock_.update(
+      [this](Superblock& superblock) { superblock.key_retirement_id = marked_retirement_id_; }));
+  io_.get_runtime().get_logger().info("disk_free_of_retired_keys disk={}", superblock_.get().disk_id);
+  if (std::exchange(marked_retirement_id_, 0) != requested_retirement_id_) co_return {};
+  requested_retirement_id_ = 0;
+  catalog_.set_erasing_keys(false);
+  co_return {};
 }
 
 Task<Result<>> PlaintextEraser::erase_free_space() {

@@ -9,6 +9,7 @@ import signal
 from pathlib import Path
 
 from bench.local_cluster import wait_until
+from cluster_control import ETCD_MEMBERS
 from support import run_in_background
 
 
@@ -61,3 +62,19 @@ def move_process(cluster, name, machine):
         ready_event = "journal_opened" if name.startswith("gateway") else "disk_opened"
         wait_until(lambda: ready_event in log_path.read_text(), f"{name} has started")
         yield process
+
+
+def list_key_pairs(cluster):
+    return {(group["active_key"], group["other_key"]) for group in cluster.query_object("key", "status")["processes"]}
+
+
+def wait_for_keys(cluster, step_reply):
+    expected = {(step_reply["active_key"], step_reply["other_key"])}
+    wait_until(lambda: list_key_pairs(cluster) == expected, f"all processes have the keys {expected}")
+
+
+def renew_etcd_certificates(cluster):
+    cluster.run_command("etcd-certificate", cluster.directory / "certificates")
+    for member in ETCD_MEMBERS:
+        cluster.restart_processes([member])
+    wait_until(lambda: cluster.get_health() == "ok", "etcd has a quorum")

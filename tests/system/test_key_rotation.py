@@ -9,10 +9,11 @@ import pytest
 
 from bench.load_generator import MIXED_LOAD
 from bench.local_cluster import BLOCK_BYTES, MIB, wait_until
-from cluster_control import CONTROLLERS, ETCD_MEMBERS
+from cluster_control import CONTROLLERS
 from history import HistoryRecorder, find_violations
 from inspection import find_log_events
-from key_steps import get_data_key_ids, list_key_files, make_hypervisor, make_machine, move_process
+from key_steps import (get_data_key_ids, list_key_files, make_hypervisor, make_machine, move_process,
+                       renew_etcd_certificates, wait_for_keys)
 from support import assert_fully_redundant, assert_refused, connect_nbd, create_filled_load, wait_for_command
 from tests.system import raw_nvme
 from volume_content import is_readable, open_volume
@@ -20,25 +21,9 @@ from volume_content import is_readable, open_volume
 CONTENDED_BLOCK_COUNT = 256
 
 
-def list_key_pairs(cluster):
-    return {(group["active_key"], group["other_key"]) for group in cluster.query_object("key", "status")["processes"]}
-
-
 def count_processes(cluster, step_reply):
     return sum(group["count"] for group in cluster.query_object("key", "status")["processes"]
                if all(group[field] == step_reply[field] for field in ("active_key", "other_key")))
-
-
-def wait_for_keys(cluster, step_reply):
-    expected = {(step_reply["active_key"], step_reply["other_key"])}
-    wait_until(lambda: list_key_pairs(cluster) == expected, f"all processes have the keys {expected}")
-
-
-def renew_etcd_certificates(cluster):
-    cluster.run_command("etcd-certificate", cluster.directory / "certificates")
-    for member in ETCD_MEMBERS:
-        cluster.restart_processes([member])
-    wait_until(lambda: cluster.get_health() == "ok", "etcd has a quorum")
 
 
 def test_rotation_with_restarts_causes_no_client_error_and_ends_the_old_key(start_cluster):

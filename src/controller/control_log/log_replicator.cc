@@ -179,10 +179,12 @@ Task<Result<>> LogReplicator::run_session(const std::string& address, const std:
   while (store_.get_position().term() != writer_.term()) co_await store_.get_copy_condition().wait();
   RecordStream stream(status);
   Semaphore::Permit compaction_slot;
+  uint64_t log_retirement_id = status.key_retirement_id();
   for (uint64_t size_bytes = status.size_bytes();;) {
     CO_RETURN_IF_ERROR(store_.check_current());
     const StoredState& state = store_.get_state();
-    if (stream.is_idle() && size_bytes > get_compaction_threshold_bytes(state.image) &&
+    const bool has_removed_wrapping = log_retirement_id != read_key_retirement_id(state.image);
+    if (stream.is_idle() && (size_bytes > get_compaction_threshold_bytes(state.image) || has_removed_wrapping) &&
         compaction_slots_.get_available() > 0) {
       compaction_slot = co_await compaction_slots_.acquire();
       runtime_.count_event("control_log.compacted");
@@ -196,6 +198,10 @@ Task<Result<>> LogReplicator::run_session(const std::string& address, const std:
     if (std::optional<wire::ControlRecord> record = stream.make_record(state, position)) {
       *record->mutable_writer() = writer_;
       record->set_reserved_bytes(get_log_reserve_bytes(state.image));
+      if (record->starts_checkpoint()) {
+        log_retirement_id = read_key_retirement_id(state.image);
+        record->set_key_retirement_id(log_retirement_id);
+      }
       *request.mutable_record() = std::move(*record);
     }
     CO_ASSIGN_OR_RETURN(const auto reply,

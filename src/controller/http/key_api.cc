@@ -69,6 +69,17 @@ Task<OutdatedHosts> fetch_outdated_hosts(ControlState& state, KeySet keys) {
   co_return hosts;
 }
 
+// The disks that may still hold a wrapping of the data key by a retired cluster key.
+Json list_unerased_disks(const ControlState& state) {
+  const uint64_t retirement_id = state.data_keys.get_retirement_id();
+  Json ids = Json::array();
+  for (const auto& [id, disk] : state.registry.get_disks()) {
+    if (retirement_id != 0 && disk.key_retirement_id != retirement_id && !disk.record.is_removed())
+      ids.push_back(disk.record.id());
+  }
+  return ids;
+}
+
 Json describe_gateway_key(const stored::GatewayKey& key) {
   return {{"name", key.name()},
           {"id", format_key_id(key.id())},
@@ -106,6 +117,7 @@ Task<Result<Json>> handle_key_query(ControlState& state) {
                  {"volumes_with_previous_credentials", list_outdated_credentials(state, keys)},
                  {"nvme_hosts_with_previous_secrets", hosts.host_nqns},
                  {"silent_nvme_gateways", hosts.silent_gateway_names},
+                 {"disks_with_retired_key", list_unerased_disks(state)},
                  {"gateway_keys", gateway_keys}};
 }
 

@@ -7,7 +7,6 @@
 namespace strew {
 namespace {
 
-constexpr char kDataKeysKey[] = "data-keys";
 constexpr Duration kFirstHoldersTimeout = 750ms;
 constexpr Duration kKeyChangePollInterval = 250ms;
 constexpr Duration kFirstHoldersPollInterval = 10ms;
@@ -124,7 +123,9 @@ Task<Result<>> DataKeyTable::store_keys() {
     wrappings.erase(replaced, wrappings.end());
     STREW_CHECK(!wrappings.empty());
   }
-  if (is_changed) store_.stage_put(kDataKeysKey, record_);
+  if (!is_changed) co_return {};
+  record_.set_retirement_id(runtime_.generate_random() | 1);
+  store_.stage_put(kDataKeysKey, record_);
   co_return {};
 }
 

@@ -30,6 +30,8 @@ class DataKeyTable {
   std::vector<std::string> list_key_ids() const;
   // It changes when a key is added or unwrapped, and when a gateway key is revoked.
   uint64_t get_digest() const;
+  // The disks erase the removed wrappings from their logs and free space, and then report this ID.
+  uint64_t get_retirement_id() const { return record_.retirement_id(); }
   // Returns kConflict, with the remedy, if a stored key cannot be unwrapped.
   Result<> check_unwrapped() const;
 

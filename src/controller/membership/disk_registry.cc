@@ -349,6 +349,7 @@ DiskRegistry::Disk* DiskRegistry::apply_disk_report(Machine& machine, const Disk
 
   disk.is_out_of_space = report.is_out_of_space();
   disk.checksum_error_count = report.checksum_error_count();
+  disk.key_retirement_id = report.key_retirement_id();
   if (report.has_plaintext_bytes()) {
     disk.plaintext_bytes = report.plaintext_bytes();
     disk.has_plaintext_fragments = report.has_plaintext_fragments();

@@ -36,6 +36,7 @@ class DiskRegistry {
     uint64_t checksum_error_count = 0;
     std::optional<uint64_t> plaintext_bytes;  // Both as last reported in this term.
     bool has_plaintext_fragments = false;
+    uint64_t key_retirement_id = 0;  // As last reported in this term.
     wire::DeviceTiming read_timing;  // Both are sums over this term.
     wire::DeviceTiming write_timing;
     std::map<MachineId, TimePoint> opening_report_times;  // When each machine last reported it as loading_uuid.

@@ -74,4 +74,8 @@ wire::ControlLineage read_lineage(const StateImage& image) {
 
 stored::Cluster read_cluster(const StateImage& image) { return read_record<stored::Cluster>(image, kClusterIdKey); }
 
+uint64_t read_key_retirement_id(const StateImage& image) {
+  return read_record<stored::DataKeys>(image, kDataKeysKey).retirement_id();
+}
+
 }  // namespace strew

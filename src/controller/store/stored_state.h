@@ -15,6 +15,7 @@ inline constexpr std::string_view kVolumeCounterKey = "counter/volume";
 inline constexpr std::string_view kHoldersKey = "holders";
 inline constexpr std::string_view kLineageKey = "lineage";
 inline constexpr std::string_view kUnconfirmedAddressesKey = "unconfirmed-addresses";
+inline constexpr char kDataKeysKey[] = "data-keys";
 inline constexpr char kMachinePrefix[] = "machine/";
 inline constexpr char kJournalPrefix[] = "journal/";
 
@@ -36,6 +37,7 @@ std::string make_state_key(std::string_view relative_key);
 wire::ControlHolders read_holders(const StateImage& image);
 wire::ControlLineage read_lineage(const StateImage& image);
 stored::Cluster read_cluster(const StateImage& image);
+uint64_t read_key_retirement_id(const StateImage& image);
 
 // Returns the values under the relative prefix, in key order. None of them may change meanwhile.
 template <typename Record>

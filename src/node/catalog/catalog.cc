@@ -1,10 +1,10 @@
 #include "node/catalog/catalog.h"
 
 #include <algorithm>
-#include <boost/sort/pdqsort/pdqsort.hpp>
 #include <optional>
 
 #include "node/catalog/catalog_redundancy.h"
+#include "node/catalog/extent_sorter.h"
 #include "node/catalog/incomplete_fragments.h"
 #include "runtime/thread.h"
 
@@ -28,47 +28,6 @@ bool try_encode_record(const CatalogRecord& record, std::vector<uint8_t>& payloa
   payload.resize(previous_size);
   return false;
 }
-
-// Collects used extents by address, so that they can be sorted a bucket at a time.
-class ExtentSorter {
- public:
-  explicit ExtentSorter(uint64_t end_sector) : buckets_(divide_rounding_up(end_sector, kBucketSectors)) {}
-
-  void add(const DiskExtents& extents) {
-    for (const DiskExtent& extent : extents) {
-      const uint32_t offset = extent.first_sector % kBucketSectors;
-      buckets_[extent.first_sector / kBucketSectors].push_back(offset * kCountLimit + extent.sector_count);
-    }
-  }
-
-  // Releases the sectors of area that no added extent covers.
-  Task<Result<>> release_gaps(DiskExtent area, ExtentAllocator& allocator) {
-    uint64_t next_sector = area.first_sector;
-    for (size_t index = 0; index < buckets_.size(); ++index) {
-      std::vector<uint32_t> bucket(buckets_[index].begin(), buckets_[index].end());
-      if (bucket.empty()) continue;
-      boost::sort::pdqsort_branchless(bucket.begin(), bucket.end());
-      for (const uint32_t packed : bucket) {
-        const uint64_t first_sector = index * kBucketSectors + packed / kCountLimit;
-        if (first_sector < next_sector) {
-          co_return make_error(ErrorCode::kCorrupt, "the catalog allocates sector {} twice", first_sector);
-        }
-        if (first_sector > next_sector) allocator.release({{next_sector, first_sector - next_sector}});
-        next_sector = first_sector + packed % kCountLimit;
-      }
-      co_await yield_to_io();
-    }
-    if (next_sector < area.get_end_sector()) allocator.release({{next_sector, area.get_end_sector() - next_sector}});
-    co_return {};
-  }
-
- private:
-  static constexpr uint64_t kBucketSectors = 1 << 21;
-  static constexpr uint32_t kCountLimit = 1 << 11;
-  static_assert(kMaxSegmentSectors < kCountLimit);  // No extent of a record is larger.
-
-  std::vector<std::deque<uint32_t>> buckets_;
-};
 
 }  // namespace
 
@@ -386,7 +345,7 @@ Task<Result<>> Catalog::record_plaintext_write() {
 // The sync covers the records and the data of the fragments that have overwritten plaintext.
 Task<Result<>> Catalog::record_plaintext_erasure() {
   const Semaphore::Permit lock = co_await plaintext_mutex_.acquire();
-  if (plaintext_.has_plaintext_lanes() || plaintext_.get_sector_count() > 0 ||
+  if (!plaintext_.is_active() || plaintext_.has_plaintext_lanes() || plaintext_.get_sector_count() > 0 ||
       state_.fragments.get_plaintext_sector_count() > 0) {
     co_return {};
   }
@@ -399,11 +358,17 @@ Task<Result<>> Catalog::record_plaintext_erasure() {
 }
 
 Task<> Catalog::wait_for_plaintext() {
-  while (!plaintext_.is_active()) co_await plaintext_activated_.wait();
+  while (!plaintext_.is_in_use()) co_await plaintext_activated_.wait();
+}
+
+void Catalog::set_erasing_keys(bool is_erasing_keys) {
+  plaintext_.set_erasing_keys(is_erasing_keys);
+  plaintext_activated_.notify_all();
 }
 
 uint64_t Catalog::get_plaintext_bytes() const {
-  const uint64_t sector_count = plaintext_.get_sector_count() + state_.fragments.get_plaintext_sector_count();
+  const uint64_t sector_count =
+      (plaintext_.is_active() ? plaintext_.get_sector_count() : 0) + state_.fragments.get_plaintext_sector_count();
   return std::max<uint64_t>(sector_count, superblock_.get().is_free_of_plaintext == 0 ? 1 : 0) * kSectorBytes;
 }
 

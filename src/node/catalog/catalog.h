@@ -51,7 +51,9 @@ class Catalog {
   Task<Result<>> record_plaintext_write();
   // Deactivates the map if the disk holds no plaintext.
   Task<Result<>> record_plaintext_erasure();
+  // Waits until the map of plaintext is in use.
   Task<> wait_for_plaintext();
+  void set_erasing_keys(bool is_erasing_keys);
   PlaintextMap& get_plaintext_map() { return plaintext_; }
   // It is 0 only once the superblock says so.
   uint64_t get_plaintext_bytes() const;

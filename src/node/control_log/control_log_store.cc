@@ -157,11 +157,15 @@ Task<Result<>> ControlLogStore::write_record(const wire::ControlRecord& record) 
 void ControlLogStore::apply_record(const wire::ControlRecord& record, size_t segment_index) {
   *status_.mutable_writer() = record.writer();
   reserved_bytes_ = record.reserved_bytes();
-  if (record.starts_checkpoint()) checkpoint_index_ = segment_index;
+  if (record.starts_checkpoint()) {
+    checkpoint_index_ = segment_index;
+    checkpoint_retirement_id_ = record.key_retirement_id();
+  }
   if (!record.changes().empty()) status_.set_has_partial_changes(true);
   if (!record.has_position()) return;
   if (record.ends_checkpoint() && checkpoint_index_) {
     first_state_index_ = *checkpoint_index_;
+    status_.set_key_retirement_id(checkpoint_retirement_id_);
   } else if (!status_.has_position()) {
     return;
   }

@@ -27,6 +27,10 @@ class ControlLogStore {
   // Lends erase_extent the unwritten sectors that may hold plaintext, at most max_sector_count at a time.
   Task<Result<>> erase_plaintext(uint64_t max_sector_count, std::function<Task<Result<>>(DiskExtent)> erase_extent);
 
+  // Whether the log has no record from before that retirement of a cluster key.
+  bool starts_after_retirement(uint64_t retirement_id) const {
+    return segments_.get_segment_count() == 0 || status_.key_retirement_id() == retirement_id;
+  }
   uint64_t get_used_bytes() const { return segments_.get_size_bytes() + segments_.get_reserve_bytes(); }
 
  private:
@@ -51,6 +55,7 @@ class ControlLogStore {
   size_t first_state_index_ = 0;
   size_t end_state_index_ = 0;
   std::optional<size_t> checkpoint_index_;
+  uint64_t checkpoint_retirement_id_ = 0;  // Of the record at checkpoint_index_.
   Semaphore mutex_{1};
 };
 

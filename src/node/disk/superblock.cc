@@ -14,7 +14,7 @@ constexpr size_t kSuperblockChecksumOffset = 508;
 // The offsets of docs/formats/disk.md.
 static_assert(offsetof(Superblock, format_version) == 8 && offsetof(Superblock, uuid) == 80 &&
               offsetof(Superblock, disk_id) == 112 && offsetof(Superblock, checkpoint_slot) == 136 &&
-              offsetof(Superblock, checkpoint) == 144 && sizeof(Superblock) == 232);
+              offsetof(Superblock, checkpoint) == 144 && sizeof(Superblock) == 240);
 
 }  // namespace
 

@@ -54,6 +54,7 @@ struct Superblock {
   uint64_t cluster_version = 0;       // The highest that its node has known to be active.
   uint64_t is_free_of_plaintext = 0;  // No sector holds client data without encryption.
   uint64_t node_hash = 0;             // Of the name and address of the node that last used it. 0 if unknown.
+  uint64_t key_retirement_id = 0;     // No sector holds a wrapping that this or an earlier retirement has removed.
 
   uint64_t get_total_sector_count() const { return sector_count + added_sector_count; }
   DiskAreas get_areas() const {

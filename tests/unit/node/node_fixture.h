@@ -199,6 +199,7 @@ class NodeHarness {
   bool is_controller_up = true;
   std::string cluster_id = "cluster";
   bool are_journals_encrypted = false;
+  uint64_t key_retirement_id = 0;
   uint64_t next_lane = 0;
   std::vector<uint64_t> live_lanes;
   std::vector<wire::AddedDevice> added_devices;
@@ -229,6 +230,7 @@ class NodeHarness {
     response.body.mutable_added_devices()->Assign(added_devices.begin(), added_devices.end());
     if (machine_disks) *response.body.mutable_machine_disks() = *machine_disks;
     response.body.set_are_journals_encrypted(are_journals_encrypted);
+    response.body.set_key_retirement_id(key_retirement_id);
     for (const auto& report : request.body.disks()) {
       if (are_loading_disks_contested) response.body.add_contested_uuids(report.loading_uuid());
       if (report.uuid().empty()) continue;

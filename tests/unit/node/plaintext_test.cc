@@ -1,6 +1,9 @@
 // A disk never reports less plaintext than it holds, and its erasure touches nothing that is in use.
+#include <map>
 #include <random>
 
+#include "node/catalog/plaintext_map.h"
+#include "protocol/control_log_methods.h"
 #include "tests/unit/node/node_fixture.h"
 
 namespace strew {
@@ -48,6 +51,25 @@ class PlaintextTest : public testing::TestWithParam<uint64_t>, public NodeHarnes
     std::ranges::shuffle(plaintext_chunks, random);
     ASSERT_TRUE(call(kDeleteChunks, make_delete(plaintext_chunks.back())));
     plaintext_chunks.pop_back();
+  }
+  // Replaces the control log by a checkpoint with one value.
+  void write_control_checkpoint(const Buffer& value, uint64_t retirement_id) {
+    wire::OpenControlLogRequest open_request;
+    open_request.set_disk(get_report().uuid());
+    open_request.mutable_writer()->set_term(1);
+    open_request.mutable_max_position()->set_version(++chunk_count);
+    wire::AppendControlLogRequest request;
+    request.set_disk(open_request.disk());
+    request.set_session(call(kOpenControlLog, open_request).value().body.session());
+    wire::ControlRecord& record = *request.mutable_record();
+    *record.mutable_writer() = open_request.writer();
+    *record.mutable_position() = open_request.max_position();
+    record.set_starts_checkpoint(true);
+    record.set_ends_checkpoint(true);
+    record.set_reserved_bytes(random() % kMiB);
+    record.set_key_retirement_id(retirement_id);
+    record.add_changes()->set_value(std::string(to_string_view(value.span())));
+    ASSERT_TRUE(call(kAppendControlLog, request));
   }
   // The pause is around the eraser's interval, so that writes and crashes meet its steps.
   void write_encrypted_data_and_pause() {
@@ -115,6 +137,45 @@ TEST_P(PlaintextTest, IsCountedUntilItIsErasedAmidWritesAndCrashes) {
   EXPECT_EQ(count_plaintext_bytes(), 0);
 }
 
+TEST_P(PlaintextTest, RetiredWrappingIsErasedAmidWritesAndCrashes) {
+  are_journals_encrypted = true;
+  const auto is_erased = [&] { return get_report().key_retirement_id() == key_retirement_id; };
+  for (int rotation = 0; rotation < 2; ++rotation) {
+    for (int step = 0; step < 8; ++step) {
+      write_control_checkpoint(make_plaintext(100 + random() % 90'000), key_retirement_id);
+      write_encrypted_data_and_pause();
+    }
+    ++key_retirement_id;
+    ASSERT_FALSE(simulator.run_until(is_erased, 10s)) << "the log still has the wrapping";
+    write_control_checkpoint(Buffer::allocate_zeroed(100), key_retirement_id);
+    ASSERT_GT(count_plaintext_bytes(), 0);
+    for (int step = 0; step < 20; ++step) {
+      write_encrypted_data_and_pause();
+      ASSERT_EQ(get_report().plaintext_bytes(), 0);
+      ASSERT_TRUE(!is_erased() || count_plaintext_bytes() == 0);
+    }
+    ASSERT_TRUE(simulator.run_until(is_erased, 60s));
+    restart_node();
+    EXPECT_TRUE(is_erased());
+    EXPECT_EQ(count_plaintext_bytes(), 0);
+  }
+  for (const Chunk& chunk : encrypted_chunks) EXPECT_TRUE(check_fragment(chunk));
+  const RecoveredLane lane = recover_lane(kEncryptedLane).value();
+  EXPECT_TRUE(lane.is_complete);
+  EXPECT_EQ(lane.slices.size(), slice_count);
+  wire::OpenControlLogRequest request;
+  request.set_disk(get_report().uuid());
+  EXPECT_EQ(call(kOpenControlLog, request).value().body.key_retirement_id(), key_retirement_id);
+}
+
+TEST_P(PlaintextTest, NewDiskHasNoRetiredWrappingToErase) {
+  node_process.crash();
+  disk.erase();
+  key_retirement_id = 1;
+  restart_node();  // The journals are not encrypted, so no erasure could end.
+  EXPECT_TRUE(simulator.run_until([&] { return get_report().key_retirement_id() == 1; }, 10s));
+}
+
 TEST_P(PlaintextTest, ForeignDataIsErasedAfterAForcedFormat) {
   node_process.crash();
   disk.erase();
@@ -140,6 +201,43 @@ TEST_P(PlaintextTest, ForcedFormatErasesTheMetadataAreasAlsoIfTheEndsAreZeros) {
     ASSERT_TRUE(simulator.run_until([&] { return get_report().plaintext_bytes() == 0; }, 60s));
     ASSERT_TRUE(get_report().has_plaintext_bytes());
     EXPECT_EQ(count_plaintext_bytes(), 0) << "has_signature=" << has_signature;
+  }
+}
+
+TEST(PlaintextMapTest, MarksAllSectorsOutsideFragmentsWhileFragmentsAreReplaced) {
+  constexpr uint32_t kSlotCount = 30'000;
+  const uint64_t slot_sectors = count_fragment_sectors(make_chunk(1));
+  const auto get_slot_extent = [&](uint32_t slot) { return DiskExtent{slot * slot_sectors, slot_sectors}; };
+  Simulator simulator{1};
+  SimulatedProcess& process = simulator.add_process("node");
+  std::mt19937 random{1};
+  CatalogState state;
+  PlaintextMap map;
+  std::map<uint32_t, FragmentKey> keys_by_slot;
+  uint32_t sequence = 0;
+  const auto write_random_slot = [&] {
+    const uint32_t slot = random() % kSlotCount;
+    if (keys_by_slot.contains(slot)) map.apply_record(state, keys_by_slot[slot]);
+    const FragmentRecord record{.chunk = make_chunk(++sequence), .extents = {get_slot_extent(slot)}};
+    map.apply_record(state, record);
+    keys_by_slot[slot] = record.get_key();
+  };
+  for (uint32_t count = 0; count < kSlotCount / 2; ++count) write_random_slot();
+  map.set_erasing_keys(true);
+  const auto mark_during_writes = [&]() -> Task<Result<>> {
+    TaskScope writer(process);
+    writer.spawn([&]() -> Task<> {
+      for (;; co_await yield_to_io()) {
+        for (int count = 0; count < 100; ++count) write_random_slot();
+      }
+    });
+    co_return co_await map.add_non_fragment_sectors(state, {0, kSlotCount * slot_sectors});
+  };
+  ASSERT_TRUE(process.run(mark_during_writes()));
+  EXPECT_GT(sequence, kSlotCount / 2 + 300);
+  for (uint32_t slot = 0; slot < kSlotCount; ++slot) {
+    const DiskExtent extent = get_slot_extent(slot);
+    ASSERT_EQ(map.find_extent(extent), keys_by_slot.contains(slot) ? std::nullopt : std::optional(extent)) << slot;
   }
 }
 

@@ -1,11 +1,10 @@
-"""After `key retire`, the retired cluster key still unwraps the data key from each holder's disk and from etcd.
+"""After `key retire`, the retired cluster key still unwraps the data key from etcd's files.
 
-Trigger: the manual's rotation. The script then reads the cluster's own disk files, and applies the unwrapping of
+Trigger: the manual's rotation. The script then reads the files of the cluster's own etcd, and applies the unwrapping of
 docs/formats/keys.md with the retired key. The control applies it with a key that the cluster never had.
 
 Cause: DataKeyTable::store_keys (src/controller/keys/data_key_table.cc) only stages a new value of `data-keys`. The
-earlier records stay in the holders' control logs, whose freed segments are not erased, and in etcd's history and
-WAL.
+earlier records stay in etcd's history and write-ahead log, and etcd has no request that erases the latter.
 """
 
 import hmac
@@ -52,17 +51,8 @@ with Cluster(gateway_count=1) as cluster:
     time.sleep(30)
     data_key_id = cluster.get_status()["data_key_ids"][0]
     cluster.kill_processes(list(cluster.get_pids()))
-    disk_paths = sorted(cluster.directory.glob("node*/disk*"))
-    if not any(data_key_id in find_data_key_ids(path, bytes.fromhex(key_path.read_text())) for path in disk_paths):
+    paths = [path for path in cluster.directory.glob("etcd*/member/*/*") if path.is_file()]
+    if not any(data_key_id in find_data_key_ids(path, bytes.fromhex(key_path.read_text())) for path in paths):
         raise RuntimeError("the active key unwraps no record, so the stored format has changed")
-    disk_count = sum(data_key_id in find_data_key_ids(path, retired_key) for path in disk_paths)
-    member_count = sum(
-        data_key_id in find_data_key_ids(path, retired_key) for path in cluster.directory.glob("etcd*/member/snap/db")
-    )
-exit_with_verdict(
-    disk_count > 0,
-    (
-        f"the retired key unwraps data key {data_key_id} from {disk_count} of {len(disk_paths)} "
-        f"disks, and from the database of {member_count} etcd members"
-    ),
-)
+    file_count = sum(data_key_id in find_data_key_ids(path, retired_key) for path in paths)
+exit_with_verdict(file_count > 0, f"the retired key unwraps data key {data_key_id} from {file_count} files of etcd")
