@@ -14,7 +14,10 @@ In a third run, one host of 50 lost processor time while its link was saturated:
 | Chunks encoded | 9,598 | 4,096 |
 | Lanes retired | 468 | 84 |
 
-The last two fixes below came after that run, and have only simulator tests. The others were not measured one by one. No gateway was taken over in either run, so that part was reproduced only in the simulator.
+The last two fixes below came after that run, and have only simulator tests. The others were not measured one by one. Two runs with all fixes had no failed write either, and took 107 and 77 s.
+
+**The takeovers were not reproduced,** on real processes or in the simulator. With round trips of 2.6 s the simulator showed the failed writes and 2.6 times the bound on renewals, but the nodes still reported those renewals.
+The hosts' lack of memory remains the likeliest cause of the 358.
 
 | Cause | Fix |
 |---|---|
@@ -26,6 +29,9 @@ The last two fixes below came after that run, and have only simulator tests. The
 | Without a lease, a gateway renewed every 100 ms on all lanes, which is 15 times its usual rate. | Between the regular probes, it skips the members with an unanswered renewal. |
 | Packet loss on a gateway's own link silenced connections for 4 s, and they were closed and opened again. | Once 3 connections of a thread have resumed late within 5 s, it waits 12 s, and its renewals and appends do not time out. |
 | At round trips above 20 ms, every read's confirmation was hedged. | While nearly all are that late, the hedge waits 250 ms. |
+
+**Open: a burst of large reads.** After the last run, 2,048 reads of 1 MiB at once, beside the merges of the short chunks, took up to 140 s, and 361 got EIO because their fragment reads timed out. None returned wrong data.
+The gateways reconstructed 5,218 late reads, closed 2,108 connections as silent, and failed 2,298 connects. The guess is that reconstruction multiplies the load, and needs connections to 11 more nodes. The older code could not fill these volumes, so there is no comparison.
 
 **Not changed.** The key exchange group stays with the host's OpenSSL configuration. A bound on concurrent connects, before the proofs, would let dead peers delay live ones.
 The proofs still have 3 s, and a gateway whose process does not run for 4 s is still taken over, since it cannot be told from a paused one.
