@@ -37,8 +37,8 @@ TEST(SlowSendersTest, EachFurtherMachineMustBeSlower) {
 }
 
 TEST(SlowSendersTest, MachinesNearTheMedianAreNotAvoidedTogetherWithSlowerOnes) {
-  std::vector<double> rate_fractions;
-  for (int rank = 0; rank < 100; ++rank) rate_fractions.push_back(0.7 + 0.003 * rank);
+  std::vector<double> rate_fractions(100);
+  for (int rank = 0; rank < 100; ++rank) rate_fractions[rank] = 0.7 + 0.003 * rank;
   EXPECT_EQ(count_avoided(rate_fractions, 1000, 180), 0);
 }
 
