@@ -34,16 +34,21 @@ void JournalTruncator::update_budget() {
   // A volume cannot be flushed until a controller has recorded its adoption. The journal is truncated at half of its
   // limit, so the limit grows by twice those memtables, with their headers and padding.
   uint64_t adopted_bytes = 0;
+  uint64_t root_bytes = 0;
   for (const auto& [id, volume] : volumes_) {
+    root_bytes += estimate_retained_root_bytes(*volume);
     if (volume->get_phase() == Volume::Phase::kRecovered) adopted_bytes += get_appended_memtable_bytes(*volume);
   }
+  // Only a controller can take roots out of the journal. Until then, they fill at most half of the length at which it
+  // is truncated, so that carrying them writes no more than the clients do.
+  const uint64_t min_root_length_bytes = 4 * root_bytes;
   context_.journal_budget.update_limits(
       {.disk_capacity_bytes = context_.journal.get_lanes().get_min_disk_capacity(),
        .free_fraction = context_.services.chunks.get_free_fraction(),
        .journals_per_disk = context_.services.view.get_journals_per_disk(),
-       // The roots of the volumes cannot be flushed.
-       .min_length_bytes = context_.settings.journal.max_batch_bytes + volumes_.size() * kBlockBytes,
-       .max_length_bytes = context_.journal.get_length_limit() + adopted_bytes / 2 * 5,
+       .min_length_bytes = context_.settings.journal.max_batch_bytes +
+                           std::max<uint64_t>(volumes_.size() * kBlockBytes, min_root_length_bytes),
+       .max_length_bytes = std::max(context_.journal.get_length_limit(), min_root_length_bytes) + adopted_bytes / 2 * 5,
        .truncation = context_.journal.get_lanes().get_truncation(),
        // More would wait in the journal, whose order is not fair among volumes.
        .max_window_bytes =
@@ -122,10 +127,12 @@ Task<> JournalTruncator::advance_volume(std::shared_ptr<Volume> volume, Target t
     }
   }
   if (state.get_index_sequence() < target.sequence) {
+    // A checkpoint also makes the root self-contained, so that it can leave the journal.
     const uint64_t change_bytes = estimate_carried_change_bytes(*volume);
+    const uint64_t carried_bytes = change_bytes == 0 ? 0 : change_bytes + estimate_carried_root_bytes(*volume);
     const uint64_t cost_bytes = state.get_index_changes().extent_count * kExtentCostBytes;
     const bool should_write = can_write_chunks() && (cost_bytes > (is_idle ? 0 : kMaxCarryCostBytes) ||
-                                                     !reserve_carry(change_bytes, target.sequence));
+                                                     !reserve_carry(carried_bytes, target.sequence));
     const bool has_write_failed = should_write && !co_await write_checkpoint(*volume);
     if (!should_write || (has_write_failed && target.must_advance)) {
       const Semaphore::Permit permit = co_await reserve_carry_slots(cost_bytes);

@@ -76,13 +76,23 @@ void VolumeState::set_recovered_payloads(std::vector<std::pair<uint64_t, Buffer>
   record_locations_.clear();
 }
 
+void VolumeState::retain_until_next_root(uint64_t sequence) {
+  index_sequence_ = std::min(index_sequence_, sequence);
+  last_retained_sequence_ = sequence;
+}
+
+bool VolumeState::is_root_self_contained() const {
+  return root_sequence_ && last_retained_sequence_ < root_.first_sequence() && index_changes_.ranges.empty() &&
+         root_.undecided().empty() && undecided_.get_entries().empty();
+}
+
 void VolumeState::apply_tags(const Record& record, uint64_t sequence) {
   if (record.tags.empty()) return;
   const bool is_tentative = record.is_undecided && record.is_tentative;
   for (const WriteTag& tag : record.tags) {
     applied_writes_.add_tag(is_tentative ? make_tentative_tag(make_tentative_id(tag), record.epoch) : tag);
   }
-  index_sequence_ = std::min(index_sequence_, sequence);  // The record is needed until a root has its tags.
+  retain_until_next_root(sequence);
 }
 
 bool VolumeState::has_submitted_write(uint64_t id, uint64_t mask) const {
@@ -99,7 +109,7 @@ void VolumeState::remove_overwritten_undecided(const Record& record, std::span<c
   if (record.type == RecordType::kMapping) {
     for (const Extent& extent : extents) undecided_.remove_blocks(extent.blocks);
   }
-  index_sequence_ = std::min(index_sequence_, sequence);  // The record is needed until a root has the smaller set.
+  retain_until_next_root(sequence);
 }
 
 void VolumeState::erase_from_memtable(std::span<const Extent> extents) {
@@ -138,7 +148,7 @@ std::vector<ChunkId> VolumeState::apply_extents(RecordType type, std::span<const
   if (type == RecordType::kMapping) erase_from_memtable(extents);
   for (const Extent& extent : extents) index_changes_.ranges.push_back(extent.blocks);
   index_changes_.extent_count += extents.size();
-  index_sequence_ = std::min(index_sequence_, sequence);
+  retain_until_next_root(sequence);
   return index_.assign(extents);
 }
 
@@ -151,6 +161,7 @@ std::vector<ChunkId> VolumeState::apply_root(wire::VolumeRoot root, uint64_t seq
   }
   root_bytes_ = root.ByteSizeLong();
   root_ = std::move(root);
+  root_sequence_ = sequence;
   index_sequence_ = std::min(index_sequence_, sequence);
   return unreferenced;
 }

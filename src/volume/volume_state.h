@@ -110,6 +110,10 @@ class VolumeState {
   uint64_t get_index_sequence() const { return index_sequence_; }
   void update_memtable_sequence();
   void set_index_sequence(uint64_t sequence) { index_sequence_ = sequence; }
+  // The batch of get_root(), unless it was loaded.
+  std::optional<uint64_t> get_root_sequence() const { return root_sequence_; }
+  // True if get_root() has such a batch, lacks the effect of no applied record but data, and has no undecided blocks.
+  bool is_root_self_contained() const;
 
  private:
   struct PendingRecord {
@@ -123,6 +127,8 @@ class VolumeState {
   };
 
   void remove_overwritten_undecided(const Record& record, std::span<const Extent> extents, uint64_t sequence);
+  // For a record whose effect the journal must keep until a root has it.
+  void retain_until_next_root(uint64_t sequence);
   void apply_tags(const Record& record, uint64_t sequence);
   void apply_data(const Record& record, uint64_t sequence);
   std::vector<ChunkId> apply_extents(RecordType type, std::span<const Extent> extents, uint64_t sequence);
@@ -145,6 +151,8 @@ class VolumeState {
   std::deque<PendingRecord> pending_;
   uint64_t memtable_sequence_ = kNoSequence;
   uint64_t index_sequence_ = kNoSequence;
+  std::optional<uint64_t> root_sequence_;
+  uint64_t last_retained_sequence_ = 0;  // The last argument of retain_until_next_root.
 };
 
 }  // namespace strew

@@ -27,10 +27,13 @@ Result<> validate_move(const wire::MoveVolumesRequest::Move& move, uint64_t call
   const bool is_attach = move.from_journal() == 0 && move.to_journal() == caller;
   const bool is_release = move.from_journal() == caller && move.to_journal() == 0 && move.has_root();
   const bool is_adoption = move.from_journal() != 0 && move.from_journal() != caller && move.to_journal() == caller;
-  if (!is_attach && !is_release && !is_adoption) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the move of volume {} from journal {} to {} is not an attach, release or adoption by journal {}",
-                      move.volume(), move.from_journal(), move.to_journal(), caller);
+  const bool is_offload =
+      move.from_journal() == caller && move.to_journal() == caller && move.has_root() && move.root_sequence() != 0;
+  if (!is_attach && !is_release && !is_adoption && !is_offload) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "the move of volume {} from journal {} to {} is not an attach, release, adoption or offload by journal {}",
+        move.volume(), move.from_journal(), move.to_journal(), caller);
   }
   if (move.root().size() > kMaxCatalogRootBytes) {
     return make_error(ErrorCode::kInvalidArgument, "the root of volume {} has {} bytes; the limit is {}", move.volume(),
@@ -300,6 +303,7 @@ Result<wire::MoveVolumesResponse> JournalTable::move_volumes(const wire::MoveVol
     const bool may_adopt = source != nullptr && source->record.state() == wire::JOURNAL_DECIDED &&
                            source->record.recoverer() == request.caller_journal();
     if (move.from_journal() == 0 || move.to_journal() == 0 || may_adopt) catalog_.move_volume(move);
+    if (move.from_journal() == move.to_journal()) catalog_.replace_root(move);
     if (may_adopt) delete_if_finished(source->get_id());
     const VolumeCatalog::Volume* volume = catalog_.find_volume(VolumeId{move.volume()});
     *response.add_volumes() = volume != nullptr ? volume->get_record() : wire::VolumeRecord();

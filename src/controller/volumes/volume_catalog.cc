@@ -463,6 +463,21 @@ void VolumeCatalog::move_volume(const wire::MoveVolumesRequest::Move& move) {
   add_to_owner_indexes(volume);
 }
 
+void VolumeCatalog::replace_root(const wire::MoveVolumesRequest::Move& offload) {
+  const Volume* volume = find_volume(VolumeId{offload.volume()});
+  if (volume == nullptr) return;
+  const wire::VolumeRecord& record = volume->get_record();
+  if (record.journal() != offload.from_journal() || record.epoch() != offload.from_epoch()) return;
+  // A late request must not replace a newer root, which the journal may no longer have.
+  if (record.offloaded_root_epoch() == record.epoch() && record.offloaded_root_sequence() >= offload.root_sequence())
+    return;
+  change_volume(volume->get_id(), [&](stored::Volume& durable) {
+    durable.mutable_record()->set_root(offload.root());
+    durable.mutable_record()->set_offloaded_root_epoch(offload.from_epoch());
+    durable.mutable_record()->set_offloaded_root_sequence(offload.root_sequence());
+  });
+}
+
 void VolumeCatalog::record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage) {
   const auto found = volumes_.find(VolumeId{usage.volume()});
   if (found == volumes_.end() || JournalId{found->second.get_record().journal()} != reporter) return;

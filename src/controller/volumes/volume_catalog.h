@@ -146,6 +146,7 @@ class VolumeCatalog {
   const stored::Snapshot* find_parent_snapshot(const Volume& clone) const;
   // Applies the move if the volume has its from_journal and from_epoch. The caller checks the journals.
   void move_volume(const wire::MoveVolumesRequest::Move& move);
+  void replace_root(const wire::MoveVolumesRequest::Move& offload);
   void record_usage(JournalId reporter, const wire::GatewayHeartbeatRequest::VolumeUsage& usage);
   // The part of all stored bytes that GC can free. A volume without an owner has no GC.
   double compute_garbage_fraction() const;

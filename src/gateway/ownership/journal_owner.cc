@@ -34,6 +34,7 @@ JournalOwner::JournalOwner(ClusterServices services, IoMeter& meter, TakeoverLis
 Task<> JournalOwner::run() {
   tasks_.spawn(send_heartbeats());
   tasks_.spawn(follow_catalog());
+  tasks_.spawn(root_offloader_.run());
   co_await engine_.run();
 }
 
@@ -333,6 +334,7 @@ Task<> JournalOwner::follow_catalog() {
       auto entry = unlisted.extract(VolumeId{record.id()});
       if (!entry) continue;
       entry.mapped()->apply_record(record);
+      root_offloader_.check_record(record);
       if (record.snapshot_revision() != 0) watch_snapshots(*entry.mapped(), record.snapshot_revision());
       entry.mapped()->get_volume().apply_loss_record(record);
     }

@@ -11,6 +11,7 @@
 #include "gateway/ownership/adoption_scheduler.h"
 #include "gateway/ownership/move_batcher.h"
 #include "gateway/ownership/owned_volume.h"
+#include "gateway/ownership/root_offloader.h"
 #include "gateway/ownership/takeover_listings.h"
 #include "gateway/settings.h"
 #include "journal/recovery/journal_recovery.h"
@@ -111,6 +112,7 @@ class JournalOwner {
   Semaphore move_slots_{64};
   AdoptionScheduler adoption_scheduler_;
   MoveBatcher move_batcher_{services_.runtime, services_.controller, get_journal_id()};
+  RootOffloader root_offloader_{services_, engine_.get_volumes(), move_batcher_};
   UndecidedResolver undecided_resolver_;
   VolumeFlattener flattener_{services_.runtime, engine_.get_snapshot_maintainer()};
   bool is_stopping_ = false;

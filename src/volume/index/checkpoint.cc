@@ -203,6 +203,12 @@ uint64_t estimate_carried_root_bytes(const Volume& volume) {
   return (kRecordHeaderBytes + volume.get_state().get_root_bytes()) * kDataFragmentCount;
 }
 
+uint64_t estimate_retained_root_bytes(const Volume& volume) {
+  const bool is_retained =
+      volume.get_needed_sequence() != kNoSequence && volume.get_state().get_index_sequence() != kNoSequence;
+  return is_retained ? estimate_carried_root_bytes(volume) : 0;
+}
+
 Task<Result<>> merge_overlay(Volume& volume) {
   const VolumeState& state = volume.get_state();
   Semaphore::Permit lock = co_await volume.lock_checkpoint();

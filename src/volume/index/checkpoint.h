@@ -29,6 +29,8 @@ Task<Result<>> carry_index_within_window(Volume& volume);
 // Estimate what the index changes and the root each add to the journal's length. Each slice has a copy of them.
 uint64_t estimate_carried_change_bytes(const Volume& volume);
 uint64_t estimate_carried_root_bytes(const Volume& volume);
+// The same for the root, or 0 if the journal need not keep the index.
+uint64_t estimate_retained_root_bytes(const Volume& volume);
 
 // Merges the overlay into a new base. Checkpoints go on meanwhile. It must not run concurrently with
 // VolumeIndex::resolve_changes or with itself.

@@ -19,6 +19,7 @@ inline std::vector<RarePathGroup> list_rare_paths() {
   return {
       {50,
        {"checkpoint.merged",
+        "checkpoint.root_offloaded",
         "chunk.clay_read_reconstructed",
         "chunk.failed_run_adopted",
         "chunk.fragment_absent",
