@@ -84,6 +84,8 @@ One host of 16 never loaded its map. Its pages shared a class with the polls of 
 
 ### What to try next
 
+[A later entry](power-loss-waited-for-commits.md) has what became of these.
+
 | Change | Expected gain |
 |---|---|
 | One marker for a machine's restart instead of two for each disk | 13 keys per registration instead of 37 |
