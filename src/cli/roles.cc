@@ -381,6 +381,8 @@ Result<> run_node(const Config& config, const RoleOptions& options) {
   delay_page_release();
   is_block_cache_enabled = true;
   runtime->enable_device_helpers();
+  ASSIGN_OR_RETURN(const Address address, parse_address(options.listen_address));
+  runtime->enable_idle_bulk_priority(address.port);  // It differs between the nodes of one host.
   TaskScope key_watch(*runtime);
   key_watch.spawn(watch_key_file(*runtime, config, settings.data_key_store));
   Node node(*runtime, std::move(settings));

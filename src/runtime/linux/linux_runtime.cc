@@ -8,6 +8,7 @@
 #include <future>
 #include <random>
 
+#include "runtime/linux/bulk_priority_monitor.h"
 #include "runtime/linux/linux_device.h"
 #include "runtime/linux/linux_socket.h"
 #include "runtime/linux/log_sink.h"
@@ -46,9 +47,11 @@ Executor& LinuxRuntime::start_worker_loop(size_t thread_index) {
   std::promise<Executor*> promise;
   std::future<Executor*> executor = promise.get_future();
   loop.thread = start_thread([&loop, thread_index, is_bulk, name = logger_.name(), policy = poll_policy_,
-                              nice_increment = bulk_nice_increment_, started = std::move(promise)]() mutable {
+                              nice_increment = bulk_nice_increment_, monitor = priority_monitor_.get(),
+                              started = std::move(promise)]() mutable {
     if (is_bulk) {
       configure_bulk_thread(nice_increment);
+      if (monitor != nullptr) monitor->add_current_thread();
     } else {
       configure_latency_thread();
     }
@@ -88,6 +91,10 @@ LinuxRuntime::LinuxRuntime(std::unique_ptr<IoRing> ring, const std::string& name
 }
 
 LinuxRuntime::~LinuxRuntime() = default;
+
+void LinuxRuntime::enable_idle_bulk_priority(size_t process_index) {
+  priority_monitor_ = std::make_unique<BulkPriorityMonitor>(process_index);
+}
 
 void LinuxRuntime::run_loop(Task<> task) {
   TaskScope scope(*this);

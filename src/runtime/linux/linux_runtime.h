@@ -16,6 +16,8 @@
 
 namespace strew {
 
+class BulkPriorityMonitor;
+
 class LinuxRuntime : public Runtime {
  public:
   // name appears in log lines, which go to standard error.
@@ -42,6 +44,8 @@ class LinuxRuntime : public Runtime {
   void set_copy_thread_count(unsigned thread_count) { ring_->set_copy_thread_count(thread_count); }
   // Lowers the priority of the bulk threads that start later.
   void set_bulk_nice_increment(int increment) { bulk_nice_increment_ = increment; }
+  // Starts a BulkPriorityMonitor for the bulk threads that start later.
+  void enable_idle_bulk_priority(size_t process_index);
   // Requires that this program handles kDeviceHelperCommand.
   void enable_device_helpers() { uses_device_helpers_ = true; }
   // For profiling. The loop calls observer once in each iteration.
@@ -92,6 +96,7 @@ class LinuxRuntime : public Runtime {
   Semaphore lookup_slots_{4};  // Bounds the threads that resolve host names.
   TaskScope scope_{*this};
   std::array<std::unique_ptr<WorkerLoop>, kMaxThreadCount> worker_loops_;  // By thread index.
+  std::unique_ptr<BulkPriorityMonitor> priority_monitor_;                  // May be null. It ends before the threads.
 };
 
 // The executor of every task that uses a socket or device of a LinuxRuntime is one too.
