@@ -1,5 +1,7 @@
 # A small batch still waits for the one in flight, and dense batches stay 8+4
 
+[A later trace](../measurements/single-writes-in-a-rebuild.md) found what hid the effects below. Batches are now pipelined, and always 3+9 gained nothing beside that.
+
 ## Problem
 
 During a rebuild, a write waits for up to three quorums in turn: of the batch in flight, of its own batch, and of its marker. [In `quarter-rate`](../measurements/rebuild-latency-by-stage.md) its p99 was 13 to 24 ms, for a target of 10.
