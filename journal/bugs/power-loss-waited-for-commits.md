@@ -78,3 +78,8 @@ A reply that shows nothing uncommitted need not wait. That is the next change.
 | 0.30, 0.23 | 0.26; the second run printed nothing within its 2 minutes | 0.28, 0.21 |
 
 The differences are within the host's noise. The second run of c5f1590 answered a quarter fewer heartbeats.
+
+## On 39 VMs
+
+**Question.** Are all 200,000 guests of 1,000 machines served within 60 s of a power loss? One host cannot run 9,000 stand-ins without starving the leader.
+The smallest cluster has the earlier runs' 39 VMs, with fewer cores for the stand-ins: 3 controllers of 8 cores, 20 node hosts of 2, and 16 gateway hosts of 4.
