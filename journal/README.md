@@ -34,6 +34,8 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A GHASH kernel for processors without AVX-512](design/ghash.md)
 - [Connections stay open](design/idle-connections.md)
 - [Bulk threads yield their cores](design/yielding-bulk-threads.md)
+- [Busy bulk threads get the idle priority and a core, while a node lacks cores](design/idle-bulk-threads.md)
+- [What keeps a large rebuild above twice its limit](design/rebuild-tail.md)
 
 ### The journal and takeovers
 
@@ -136,6 +138,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [The throttle, disk faults and the local cluster](design/emulated-hardware.md)
 - [The load generator](design/load-generator.md)
 - [The order of `make test`](design/test-scheduling.md)
+- [A gateway takes huge pages only once it is busy](design/gateway-memory.md)
 
 ## Measurements
 
@@ -163,6 +166,8 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Performance of 0.2.0](measurements/performance-0.2.0.md). **Superseded** by [final-figures-of-0.3.0](measurements/final-figures-of-0.3.0.md)
 - [The real request mix, and the first gains of 0.3.0](measurements/first-gains-of-0.3.0.md). **Superseded** by [final-figures-of-0.3.0](measurements/final-figures-of-0.3.0.md)
 - [The runs behind the published figures](measurements/performance-runs.md). **Superseded** by [final-figures-of-0.3.0](measurements/final-figures-of-0.3.0.md)
+- [The main job with 1,600 gateways](measurements/full-size.md)
+- [Why the slowest writes of a rebuild are slow](measurements/single-writes-in-a-rebuild.md)
 
 ## Bugs and reviews
 
@@ -191,6 +196,8 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Two side effects of the faster takeovers](bugs/side-effects-of-faster-takeovers.md)
 - [Unexplained observations, tried again](bugs/unexplained-observations-repeated.md)
 - [What the first full test run found after encryption, the trash and NVMe/TCP](bugs/failures-after-encryption-and-the-trash.md)
+- [The load generator aborted at a tiny rate](bugs/load-generator-overflowed-a-tiny-rate.md)
+- [The stand-ins announced no cluster version](bugs/stand-ins-announced-no-cluster-version.md)
 
 ### Bugs: access and encryption
 
@@ -271,6 +278,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [An unregistered node counted as available](bugs/unregistered-node-counts-as-available.md)
 - [Health was `ok` on older disks that lacked a volume's data](bugs/health-was-ok-on-older-disks.md)
 - [Status ignored dead machines after a stall of the leader](bugs/status-ignored-dead-machines-after-a-stall.md)
+- [Status stayed `read_only` after a deletion on a full cluster](bugs/status-was-read-only-with-a-purgeable-trash.md)
 
 ### Bugs: the journal and takeovers
 
@@ -307,6 +315,10 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [Six recent disk copies made a takeover discard a write](bugs/six-recent-disk-copies-discarded-a-write.md)
 - [A takeover ignored restored disks, and `loss revert` discarded intact writes](bugs/takeover-ignored-restored-disks.md)
 - [A batch without its spare slices was served](bugs/unprotected-batch-was-served-on-full-disks.md)
+- [An adoption was not paced, and its recoverer counted as unable to write](bugs/adoption-was-not-paced.md)
+- [A takeover read interleaved slices one at a time](bugs/takeover-read-slices-one-at-a-time.md)
+- [The roots of idle volumes filled the journal](bugs/idle-roots-filled-the-journal.md)
+- [A burst of first writes failed, and live gateways were taken over](bugs/burst-of-first-writes-failed.md)
 
 ### Bugs: the control plane and commands
 
@@ -340,6 +352,8 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A snapshot just after a recovery lacked acknowledged writes](bugs/snapshot-after-a-recovery-lacked-writes.md)
 - [Stale clones replaced running machines at a change of leader](bugs/stale-clones-replaced-live-machines.md)
 - [Every role aborted when a thread could not start](bugs/thread-shortage-aborted-every-role.md)
+- [The return from a power loss waited for commits](bugs/power-loss-waited-for-commits.md)
+- [A recovery took running nodes and gateways out of service](bugs/recovery-withdrew-running-processes.md)
 
 ### Bugs: repair and disks
 
@@ -375,6 +389,10 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A refused device had already been written](bugs/refused-device-was-already-written.md)
 - [A restarted node wrote to an added disk that had moved](bugs/restarted-node-wrote-to-a-moved-added-disk.md)
 - [A scrub needed one executor that reached all members](bugs/scrub-needed-one-executor-for-all-members.md)
+- [A node wrote to a device in its arguments, or to one that another was loading](bugs/argument-device-was-written-before-its-refusal.md)
+- [A moved disk withdrew the path that was just added for another](bugs/moved-disk-withdrew-a-newer-path.md)
+- [A rebuild named healthy machines as slow senders](bugs/healthy-senders-were-named-slow.md)
+- [A rebuild waited for connections that took 500 s to open](bugs/rebuild-waited-for-handshakes.md)
 
 ### Bugs: snapshots and space
 
@@ -394,6 +412,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A token expired while its payload was in transfer](bugs/token-expired-during-its-transfer.md)
 - [`send` and `receive` waited for ever after their gateway's machine lost power](bugs/transfer-waited-for-a-dead-gateway.md)
 - [The trash was purged although nothing needed its space](bugs/trash-was-purged-without-need.md)
+- [The purge for space took too much, too little, or came too late](bugs/purge-for-space-took-too-much-or-too-little.md)
 
 ### Bugs: clients and gateways
 
@@ -444,3 +463,4 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [A reload dropped the writes that a client had sent before DISC](bugs/reload-dropped-writes-before-a-disconnect.md)
 - [Unused tokens delayed other clients](bugs/unused-tokens-delayed-other-clients.md)
 - [Waiting writes blocked trims, outlasted their timeout, or closed their connections](bugs/waiting-writes-closed-their-connections.md)
+- [Cinder kept a refreshed host attached, and detached a bystander](bugs/cinder-detached-the-wrong-host.md)

@@ -10,11 +10,12 @@
 namespace strew {
 namespace {
 
+// Only the reserved heap has advice on huge pages: "nh" until the process is busy, and then "hg".
 bool is_in_huge_page_mapping(const void* pointer) {
   std::ifstream mappings("/proc/self/smaps");
   bool contains_pointer = false;
   for (std::string line; std::getline(mappings, line);) {
-    if (contains_pointer && line.starts_with("VmFlags:")) return line.contains(" hg");
+    if (contains_pointer && line.starts_with("VmFlags:")) return line.contains(" nh") || line.contains(" hg");
     uintptr_t start = 0;
     uintptr_t end = 0;
     char separator = 0;
