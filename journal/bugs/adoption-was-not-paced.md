@@ -22,3 +22,20 @@ while the leader lost five terms.
 **What remains.** The adopted volume itself takes no write until its adoption has ended. Its writes fail if that takes longer than `gateway.write_timeout`.
 
 **Tests.** `SlowDiskTakeoverTest.AdoptionRunsAtTheBandwidthOfTheDisks` and `RecovererServesItsOwnVolumeAndIsNotReplaced`, and `LaneTest.SliceThatIsResentWhileItIsQueuedIsWrittenOnce`.
+
+## The first fix took latency for a lack of bandwidth
+
+**Found by** a review with real processes. With 200 ms per disk request, an adoption of 32 MiB took 60 s instead of 5, and the guest's writes failed. Beside a writing guest on disks of 2 MiB/s it took 16 s instead of 3.
+
+**Cause.** The window stayed near its minimum at any latency over 150 ms, also if the devices or the clients caused it.
+
+**Fix.** A carry-forward subtracts twice the lowest latency of its earlier pieces from what it reports to the window, because an append waits for the disk write in progress and then for its own. Subtracting it once gave 13 s.
+It subtracts at most 750 ms, because a carry-forward that starts late measures the queue of the others too.
+
+**Result** (on a shared host). 9 and 10 s in two runs, without errors, and 5 s beside the writing guest.
+
+**Cost.** On slow disks, clients can wait up to 750 ms longer behind an adoption.
+
+**What remains.** A volume that fits into one piece has no earlier measurement, and appends of over about 1 s still keep the window small.
+
+**Test.** `SlowDiskTakeoverTest.CarryWindowGrowsDespiteHighLatency`.

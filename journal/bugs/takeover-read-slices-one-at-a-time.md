@@ -14,3 +14,15 @@ The opposite case was as bad: adjacent slices became one read of 2 MiB, behind w
 **Cost.** Four device round trips for a page of adjacent slices instead of one. No message changes.
 
 **Tests.** `SlowDiskTakeoverTest.InterleavedSlicesAreReadConcurrently` and `PagesArriveWithinTheirTimeout`.
+
+## The first fix took latency for a lack of bandwidth
+
+**Found by** a review with real processes. With 48 MiB and 200 ms per disk request, the first read after a crash returned after 41 s instead of 6.
+
+**Cause.** No step took under 50 ms, so every step read 32 KiB.
+
+**Fix.** A longer step doubles the next one if it took under 1.5 times as long as the page's shortest. The read now returns after 7 s (on a shared host).
+
+**Cost.** On a disk of low bandwidth, steps have 64 KiB instead of 32. Each page starts from 32 KiB again, so at well over 300 ms per request it ends before its steps are large.
+
+**Test.** `SlowDiskTakeoverTest.ReadStepsGrowDespiteHighLatency`.

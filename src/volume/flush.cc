@@ -12,6 +12,10 @@ constexpr uint64_t kMaxCarriedRecordBlocks = 64;
 // Larger requests would keep a RequestWindow near its initial size.
 constexpr uint64_t kBlocksPerCarryPermit = 8;
 constexpr size_t kMaxPermitsPerCarriedPiece = 32;
+// Bounds the queue of other carry-forwards that a later one can mistake for base latency.
+constexpr Duration kMaxCarryBaseLatency = 750ms;
+// Half of a RequestWindow's target latency, at which it doubles with each round trip.
+constexpr Duration kMinCarryQueueTime = 75ms;
 // More do not shorten a snapshot, and delay client requests (journal/design/snapshots.md).
 constexpr size_t kMaxConcurrentCopiedChunks = 2;
 
@@ -135,10 +139,19 @@ Task<Result<>> wait_for_submitted_records(Volume& volume) {
   co_return {};
 }
 
-Task<> complete_carry_permits(Volume& volume, uint64_t sequence, std::vector<RequestWindow::Permit> permits) {
+// min_latency is the lowest of the carry-forward's earlier pieces. A smaller window would not reduce that part, which
+// is due to the devices or to other writers, so only the remainder is reported to the window.
+Task<> complete_carry_permits(Volume& volume, uint64_t sequence, std::vector<RequestWindow::Permit> permits,
+                              std::optional<Duration>& min_latency) {
   const TimePoint submit_time = volume.get_runtime().now();
   if (!co_await volume.get_context().journal.wait_until_acknowledged(sequence)) co_return;
-  for (RequestWindow::Permit& permit : permits) permit.complete(submit_time, volume.get_runtime().now());
+  const TimePoint now = volume.get_runtime().now();
+  const Duration latency = now - submit_time;
+  // Even without a backlog, an append waits for the disk write in progress and then for its own.
+  const Duration base_latency = std::min(2 * min_latency.value_or(Duration::zero()), kMaxCarryBaseLatency);
+  const Duration queue_time = std::max(latency - base_latency, std::min(latency, kMinCarryQueueTime));
+  min_latency = std::min(min_latency.value_or(latency), latency);
+  for (RequestWindow::Permit& permit : permits) permit.complete(now - queue_time, now);
 }
 
 }  // namespace
@@ -209,6 +222,7 @@ Task<Result<>> copy_memtable(Volume& volume, ExtentObserver on_written) {
 Task<Result<>> carry_memtable_forward(Volume& volume, uint64_t target_sequence) {
   VolumeContext& context = volume.get_context();
   RequestWindow& window = context.journal_budget.get_carry_window();
+  std::optional<Duration> min_latency;
   TaskScope pieces(volume.get_runtime());
   for (uint64_t next_block = 0; !context.journal.get_lanes().get_fenced_event().is_set();) {
     const std::vector<uint64_t> due =
@@ -231,7 +245,7 @@ Task<Result<>> carry_memtable_forward(Volume& volume, uint64_t target_sequence) 
     const auto build_records = [&](const BlockSet& pending) { return build_carried_records(volume, piece, pending); };
     CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> sequence,
                         volume.submit_rewrite(VolumeLayer::kMemtable, build_records));
-    if (sequence) pieces.spawn(complete_carry_permits(volume, *sequence, std::move(permits)));
+    if (sequence) pieces.spawn(complete_carry_permits(volume, *sequence, std::move(permits), min_latency));
   }
   co_await pieces.join();
   CO_RETURN_IF_ERROR(co_await wait_for_submitted_records(volume));

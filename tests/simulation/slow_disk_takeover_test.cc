@@ -73,6 +73,22 @@ TEST_F(SlowDiskTakeoverTest, AdoptionRunsAtTheBandwidthOfTheDisks) {
   EXPECT_EQ(simulator.get_event_count("controller.takeover_started"), 1);
 }
 
+// Steps of 32 KiB would take 26 s.
+TEST_F(SlowDiskTakeoverTest, ReadStepsGrowDespiteHighLatency) {
+  fill_journal(0, 32 * kMiB);
+  set_disk_faults({.extra_latency = 200ms});
+  restart_owner();
+  EXPECT_TRUE(simulator.run_until([&] { return simulator.get_event_count("controller.journal_decided") > 0; }, 12s));
+}
+
+TEST_F(SlowDiskTakeoverTest, CarryWindowGrowsDespiteHighLatency) {
+  fill_journal(0, 32 * kMiB);
+  set_disk_faults({.extra_latency = 200ms});
+  restart_owner();
+  ASSERT_TRUE(simulator.run_until([&] { return simulator.get_event_count("flush.blocks_carried") > 0; }, 60s));
+  EXPECT_TRUE(wait_for_adoption(12s));
+}
+
 // The two journals together exceed the length limit.
 TEST_F(SlowDiskTakeoverTest, RecovererServesItsOwnVolumeAndIsNotReplaced) {
   fill_journal(0, 40 * kMiB);

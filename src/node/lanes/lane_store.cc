@@ -24,6 +24,12 @@ constexpr Duration kHangPollInterval = 250ms;
 constexpr Duration kMinScrubInterval = 5s;
 constexpr Duration kScrubTimePerSector = 50ms;
 
+// A step that takes hardly longer than the page's shortest is bound by the device's latency, not by its bandwidth.
+uint64_t get_step_growth_factor(Duration step_time, Duration min_step_time) {
+  if (step_time < kMaxGrowingStepTime) return kStepGrowthFactor;
+  return step_time < min_step_time * 3 / 2 ? 2 : 1;
+}
+
 std::unexpected<Error> make_retired_error(LaneId id) {
   return make_error(ErrorCode::kFenced, "lane {} is retired", id);
 }
@@ -291,6 +297,7 @@ Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::read_page(const wire
   size_t remaining_count = request.is_single_slice() ? 1 : settings_.max_listing_count;
   uint64_t page_bytes = 0;
   uint64_t step_bytes = kFirstStepBytes;
+  Duration min_step_time = Duration::max();
   do {
     // The pages of all lanes take turns. Between two steps, a compaction may move the slices.
     const Semaphore::Permit lock = co_await segment_mutex_.acquire();
@@ -307,9 +314,9 @@ Task<Result<Message<wire::RecoverLaneResponse>>> LaneStore::read_page(const wire
       response.payload.push_back(content);
       page_bytes += content.size();
     }
-    if (runtime.now() - start_time < kMaxGrowingStepTime) {
-      step_bytes = std::min(kStepGrowthFactor * step_bytes, kMaxPageBytes);
-    }
+    const Duration step_time = runtime.now() - start_time;
+    min_step_time = std::min(min_step_time, step_time);
+    step_bytes = std::min(get_step_growth_factor(step_time, min_step_time) * step_bytes, kMaxPageBytes);
   } while (response.body.has_more() && remaining_count > 0 && page_bytes < kMaxPageBytes && runtime.now() < end_time);
   report_completeness(id, response.body);
   CO_RETURN_IF_ERROR(co_await catalog_.sync());
