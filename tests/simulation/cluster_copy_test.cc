@@ -121,10 +121,11 @@ class ClusterCopyTest : public SessionFixture {
   void create_volume() {
     ASSERT_TRUE(cluster.call_api("POST", "/v1/volumes", {{"name", "new"}, {"size_bytes", kMiB}}));
   }
-  void update_copies() {
+  void update_copies(bool keeps_node_hash = false) {
     for (size_t index = 0; index < kCopyCount; ++index) {
       SimulatedDisk& copy = copies[index]->get_disk("/disk0");
       copy.restore_snapshot(SimulatedCluster::get_disk(cluster.get_node(index), 0).take_snapshot());
+      if (keeps_node_hash) continue;
       // Without a node_hash, as 0.3.0 leaves a disk, a copy opens at once and races with its original.
       for (const uint64_t sector : kSuperblockSectors) {
         Superblock superblock = decode_superblock(copy.read_bytes(sector * kSectorBytes, kSectorBytes)).value();
@@ -181,7 +182,7 @@ TEST_F(ClusterCopyTest, RecoveryOfTheRunningOriginalKeepsCutOffNodesAndGatewaysI
   for (size_t index = 0; index < 3; ++index) partition_from_controllers(cluster.get_node(index).process);
   partition_from_controllers(get_gateway(0));
   erase_etcd();
-  (void)run_recovery();  // It waits for the gateway's report.
+  ASSERT_TRUE(is_success(run_recovery()));
   ASSERT_EQ(simulator.get_event_count("control_recovery.completed"), 1);
   EXPECT_EQ(find_machine("node0").value().at("address"), "node0:1");
   EXPECT_TRUE(is_success(write_blocks(1, 0, 'b')));
@@ -193,7 +194,7 @@ TEST_F(ClusterCopyTest, RecoveryOfTheRunningOriginalKeepsCutOffNodesAndGatewaysI
 TEST_F(ClusterCopyTest, CutOffGatewayGetsItsAddressBackByRenewingItsLease) {
   partition_from_controllers(get_gateway(0));
   erase_etcd_and_restart_nodes();
-  (void)run_recovery();  // It waits for the gateway's report.
+  ASSERT_TRUE(is_success(run_recovery()));
   ASSERT_EQ(simulator.get_event_count("control_recovery.completed"), 1);
   EXPECT_EQ(read_block(1, 0), 'a');
   EXPECT_EQ(simulator.get_event_count("controller.takeover_started"), 0);
@@ -291,6 +292,26 @@ TEST_F(ClonedMachineTest, StaleClonesDoNotReplaceOriginalsThatReportLater) {
   EXPECT_EQ(simulator.get_event_count("controller.disk_rolled_back"), 0);
 }
 
+TEST_F(ClonedMachineTest, ClonesWithANodeHashDoNotReplaceRunningOriginals) {
+  update_copies(true);
+  create_volume();
+  start_clones();
+  crash_controllers();
+  cluster.start_all();
+  simulator.run_for(20s);
+  expect_original_cluster();
+}
+
+TEST_F(ClonedMachineTest, StaleClonesWithANodeHashDoNotReplaceOriginalsThatReportLater) {
+  update_copies(true);
+  create_volume();
+  simulator.run_for(10s);
+  start_clones();
+  restart_leader_without_heartbeats_of_originals();
+  simulator.run_for(15s);
+  expect_original_cluster();
+}
+
 TEST_F(ClonedMachineTest, CurrentClonesDoNotReplaceOriginalsAtAChangeOfLeader) {
   crash_controllers();
   update_copies();
@@ -310,6 +331,21 @@ TEST_F(ClonedMachineTest, StaleCloneReplacesAMachineOnlyAfterItsGracePeriod) {
   EXPECT_THAT(get_problems(), HasSubstr("/disk0 is an older copy of disk"));
   simulator.run_for(5s);
   EXPECT_TRUE(find_machine("copy0"));
+}
+
+TEST_F(ClonedMachineTest, RecoveryWithRunningNodesKeepsTheGracePeriodOfAClonedMachine) {
+  simulator.run_for(10s);
+  start_copy(0, list_controller_addresses(cluster.get_settings()));
+  crash_nodes({0});
+  const Duration grace_period_end = simulator.get_time() + cluster.get_settings().controller.machine_grace_period;
+  crash_controllers();
+  cluster.get_metadata().restore_snapshot({});
+  for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kController)) cluster.start(member);
+  ASSERT_TRUE(is_success(run_recovery()));
+  ASSERT_LT(simulator.get_time(), grace_period_end - 2s);
+  simulator.run_for(grace_period_end - 2s - simulator.get_time());
+  EXPECT_FALSE(find_machine("copy0"));
+  EXPECT_THAT(get_problems(), HasSubstr("/disk0 is an older copy of disk"));
 }
 
 TEST_F(ClonedMachineTest, RefusedClonesGetNoControlLog) {

@@ -121,6 +121,17 @@ TEST_F(ControlRecoveryTest, SnapshotWaitsForAnOwnerThatHasNotReportedSinceTheRec
   EXPECT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "late"}}));
 }
 
+TEST_F(ControlRecoveryTest, SnapshotWaitsForADeadOwnerAfterARecoveryWithRunningNodes) {
+  for (ClusterMember& member : cluster.list_members(ClusterMember::Role::kGateway)) cluster.crash(member);
+  restart_controllers({});
+  ASSERT_TRUE(is_success(run_recovery()));
+  EXPECT_FALSE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "early"}}));
+  EXPECT_EQ(simulator.get_event_count("snapshot.taken_while_detached"), 0);
+  cluster.start_all();
+  ASSERT_TRUE(is_success(wait_for_health(cluster, "ok")));
+  EXPECT_TRUE(cluster.call_api("POST", "/v1/snapshots/volume0", {{"name", "late"}}));
+}
+
 TEST_F(ControlRecoveryTest, ErasedEtcdAndFourErasedHoldersLoseNothingThatWasAcknowledged) {
   const std::vector<ClusterMember*> holders = list_holder_nodes();
   ASSERT_EQ(holders.size(), 12);

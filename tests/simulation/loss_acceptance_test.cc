@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "chunk/cluster_view.h"
+#include "tests/simulation/harness/metadata_loss.h"
 #include "tests/simulation/loss_fixture.h"
 
 namespace strew {
@@ -171,6 +172,24 @@ TEST_F(ManyRangesTest, LostRangesAreListedCompletelyAlsoByALaterOwner) {
   restart_gateway();
   simulator.run_for(10s);
   expect_complete_list("ranges");
+}
+
+TEST_F(ManyRangesTest, QueryNamesAGatewayThatHasNotReportedSinceTheRecovery) {
+  corrupt_chunks(true);
+  for (const ChunkId& chunk : list_written_chunks(true)) report_corruption(chunk);
+  simulator.run_for(60s);
+  expect_complete_list("ranges");
+  for (ClusterMember& member : cluster.get_members()) cluster.crash(member);
+  simulator.get_network().reset_connections(cluster.get_admin());  // Its requests are not retried.
+  simulator.run_for(10ms);
+  cluster.get_metadata().restore_snapshot({});
+  for (const auto role : {ClusterMember::Role::kController, ClusterMember::Role::kNode}) {
+    for (ClusterMember& member : cluster.list_members(role)) cluster.start(member);
+  }
+  ASSERT_TRUE(is_success(cluster.get_admin().run(run_recover_command(cluster, 30s))));
+  const Result<nlohmann::json> page = cluster.call_api("GET", "/v1/losses/volume0");
+  ASSERT_FALSE(page);
+  EXPECT_THAT(page.error().message, HasSubstr("its gateway has not reported since the recovery"));
 }
 
 TEST_F(ManyRangesTest, InvalidQueryIsRefused) {

@@ -1,5 +1,6 @@
 // A gateway whose volumes' roots together exceed the length limit of its journal.
 #include "tests/simulation/session_fixture.h"
+#include "volume/applied_writes.h"
 
 namespace strew {
 namespace {
@@ -8,16 +9,17 @@ constexpr size_t kOffloadVolumeCount = 300;
 constexpr uint64_t kOffloadJournalBytes = 128 * kKiB;
 constexpr size_t kDirectWriteBlocks = 2;
 
-ClusterSettings make_offload_settings() {
+ClusterSettings make_offload_settings(uint64_t journal_bytes) {
   ClusterSettings settings{.machine_count = 12, .disk_bytes = 256 * kMiB, .volume_count = kOffloadVolumeCount};
-  settings.gateway.volume.journal.max_length_bytes = kOffloadJournalBytes;
+  settings.gateway.volume.journal.max_length_bytes = journal_bytes;
   settings.gateway.volume.direct_write_bytes = kDirectWriteBlocks * kBlockBytes;
   return settings;
 }
 
 class RootOffloadTest : public SessionFixture {
  protected:
-  RootOffloadTest() : SessionFixture(make_offload_settings()) {}
+  explicit RootOffloadTest(uint64_t journal_bytes = kOffloadJournalBytes)
+      : SessionFixture(make_offload_settings(journal_bytes)) {}
 
   void open_sessions(size_t volume_count) {
     for (size_t index = 0; index < volume_count; ++index)
@@ -110,6 +112,58 @@ TEST_F(RootOffloadTest, OwnerRestoresARootThatTheCatalogHasLost) {
   ASSERT_TRUE(cluster.call_api("PATCH", "/v1/volumes/volume1", {{"size_bytes", 8 * kMiB}}));
   simulator.run_for(3s);
   expect_content_after_takeover('a');
+}
+
+// Each root has kMaxRootTagCount write tags that no client has released. Together they exceed the journal's limit.
+class TaggedRootOffloadTest : public RootOffloadTest {
+ protected:
+  static constexpr size_t kTaggedVolumeCount = 8;
+
+  TaggedRootOffloadTest() : RootOffloadTest(kMiB) {}
+
+  static WriteTag make_tag(uint64_t index) {
+    return {.slot = (index + 1) * WriteTag::kSlotsPerRequest, .id = index + 1};
+  }
+  // Uses the indexes from 1 on.
+  void add_tags(Session& session) {
+    for (uint64_t index = 1; index <= AppliedWrites::kMaxRootTagCount;) {
+      std::vector<Task<Result<>>> trims;
+      while (trims.size() < 256) trims.push_back(session.write_once(2 * kMiB, kBlockBytes, {}, {make_tag(index++)}));
+      for (const Result<>& result : get_gateway(0).run(await_all(std::move(trims)))) ASSERT_TRUE(is_success(result));
+    }
+  }
+};
+
+TEST_F(TaggedRootOffloadTest, LargeRootsAreNotCarriedForwardAndTheirTagsSurviveATakeover) {
+  open_sessions(kTaggedVolumeCount);
+  std::vector<ClientWriteAttempt> attempts;
+  for (const std::unique_ptr<Session>& session : sessions) {
+    ASSERT_NO_FATAL_FAILURE(add_tags(*session));
+    attempts.push_back({.tag = make_tag(0), .tag_generation = session->get_tag_generation()});
+    ASSERT_TRUE(
+        is_success(get_gateway(0).run(session->write_once(kMiB, kBlockBytes, make_block('a'), attempts.back()))));
+  }
+  ASSERT_NO_FATAL_FAILURE(write_all_volumes('b'));
+  ASSERT_NO_FATAL_FAILURE(offload_all_roots());
+  const uint64_t carried_count = simulator.get_event_count("checkpoint.carried");
+  ASSERT_NO_FATAL_FAILURE(append_batches(64));
+  simulator.run_for(15s);
+  EXPECT_LT(simulator.get_event_count("checkpoint.carried") - carried_count, kTaggedVolumeCount - 1);
+  for (size_t index = 1; index < kTaggedVolumeCount; ++index) {
+    const wire::VolumeRecord record = locate_volume(index);
+    EXPECT_NE(record.offloaded_root_sequence(), 0) << "volume " << index;
+    EXPECT_GE(record.root().size(), 32 * kKiB) << "volume " << index;
+  }
+  ASSERT_NO_FATAL_FAILURE(expect_content_after_takeover('b'));
+  // Without its tag, the repeat of 'a' would fail or overwrite 'b'.
+  for (size_t index = 0; index < kTaggedVolumeCount; ++index) {
+    const std::unique_ptr<Session> session = open_session(get_gateway(1), index).value();
+    attempts[index].is_repeat = true;
+    EXPECT_TRUE(
+        is_success(get_gateway(1).run(session->write_once(kMiB, kBlockBytes, make_block('a'), attempts[index]))));
+    EXPECT_EQ(flatten(get_gateway(1).run(session->read(kMiB, kBlockBytes)).value()).data()[0], 'b')
+        << "volume " << index;
+  }
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ import pytest
 
 from bench.fault_injection import kill_and_restart
 from bench.local_cluster import MIB, wait_until
+from cluster_control import poll_until
 from inspection import find_log_events, wait_for_free_disks
 from support import assert_fully_redundant, assert_refused, connect_nbd, wait_for_command, write_until_full
 from volume_content import open_volume, read_volume
@@ -90,8 +91,15 @@ def test_deletion_on_a_full_cluster_restores_health_and_the_next_write_purges(st
     cluster = start_cluster(disk_size_bytes=32 * MIB)
     handle = connect_nbd(cluster.create_volume("vm", MIB))
     handle.set_strict_mode(0)
-    write_until_full([cluster.create_volume("filler", 512 * MIB)], os.urandom(MIB))
-    cluster.wait_for_health("read_only")
+    filler_uri, filled_bytes = cluster.create_volume("filler", 512 * MIB), 0
+
+    def fill_cluster():
+        """GC may free space after an ENOSPC. The next call then fills that space."""
+        nonlocal filled_bytes
+        filled_bytes = write_until_full([filler_uri], os.urandom(MIB), filled_bytes)
+        return poll_until(lambda: cluster.get_health() == "read_only", 10)
+
+    wait_until(fill_cluster, "health is read_only")
     cluster.run_command("volume", "delete", "filler", "--force")
     cluster.wait_for_health("ok")
     status = cluster.get_status()

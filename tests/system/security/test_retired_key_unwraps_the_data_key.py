@@ -55,13 +55,15 @@ def test_retired_key_unwraps_nothing_on_the_disks(start_cluster):
 
 @pytest.mark.long
 def test_returning_disk_and_recovered_etcd_lose_the_retired_wrapping(start_cluster):
-    cluster = start_cluster(machine_count=13)
+    cluster = start_cluster(machine_count=13, disk_size_bytes=64 * MIB)
     cluster.create_volume("vm", MIB)
     retired_key = bytes.fromhex((cluster.directory / "cluster.key").read_text())
     for step in ("add", "activate"):
         wait_for_keys(cluster, cluster.query_object("key", step))
     renew_etcd_certificates(cluster)
-    cluster.end_processes(["node0"], signal.SIGTERM)
+    # Only 12 of the 13 machines hold the control state, which contains the wrapping.
+    holder = next(node for node in list_nodes(13) if unwraps_data_key(cluster, retired_key, f"{node}/disk*"))
+    cluster.end_processes([holder], signal.SIGTERM)
     cluster.run_command("key", "retire", "--force")
     wait_until(lambda: count_unerased_disks(cluster) == 1, "only the stopped node's disk is listed")
     assert "not yet erased the wrapping by a retired key: 1" in cluster.run_command("key", "status")

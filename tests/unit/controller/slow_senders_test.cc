@@ -26,6 +26,11 @@ TEST(SlowSendersTest, SmallClusterWaitsBecauseMostRangesContainTheMachine) {
   EXPECT_EQ(count_avoided({0.2}, 14), 1);
 }
 
+TEST(SlowSendersTest, SmallClusterDoesNotAvoidAModeratelySlowMachine) {
+  EXPECT_EQ(count_avoided({0.6}, 24), 0);
+  EXPECT_EQ(count_avoided({0.6}, 24, 2), 0);
+}
+
 TEST(SlowSendersTest, ManyMachinesWithASlowerLinkAreNotAvoided) {
   EXPECT_EQ(count_avoided(std::vector(40, 0.5), 200), 0);
 }
