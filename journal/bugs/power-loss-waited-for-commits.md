@@ -64,7 +64,7 @@ From `perf`, in the fourth row. These are the handlers alone. The transfer betwe
 
 ## What remains
 
-**1,000 machines have not run on VMs with these changes, and will probably miss 60 s.** Twice the fourth row is about 40 s of one whole core after the term has loaded, and that took 34 s on the VMs.
+The estimate for 1,000 machines was 75 to 80 s, and [the run](#on-39-vms) took twice that. Twice the fourth row is about 40 s of one whole core after the term has loaded, and that took 34 s on the VMs.
 
 The last row shows that a leader with too little processor time still makes little progress. Nearly every heartbeat then times out, since its reply waits for 2 or 3 commits, whatever they contain.
 A reply that shows nothing uncommitted need not wait. That is the next change.
@@ -83,3 +83,18 @@ The differences are within the host's noise. The second run of c5f1590 answered 
 
 **Question.** Are all 200,000 guests of 1,000 machines served within 60 s of a power loss? One host cannot run 9,000 stand-ins without starving the leader.
 The smallest cluster has the earlier runs' 39 VMs, with fewer cores for the stand-ins: 3 controllers of 8 cores, 20 node hosts of 2, and 16 gateway hosts of 4.
+
+**All were served after 162 s, where a quarter had been after 190 s. The target is missed.** It is one run of 242f7d58, with TLS, etcd on disks and a state of 354 MB. The cluster cost 24 core-hours.
+
+| Seconds after the processes started | First | Last |
+|---|---|---|
+| The term starts; it is loaded | 8 | 18 |
+| Nodes register | 18 | 28 |
+| Gateways open their journals | 28 | 131. The hosts' last ones came at 90 to 131. |
+| Former journals are adopted and deleted | 31 | 136 |
+| A host has all its guests served | 158 | 162 |
+
+The leader kept its term, and no gateway was fenced. 6,528 changes of a disk's suspicion were logged, and 6.1 million calls of gateways failed and were repeated, or 760 for each.
+
+- **The 8,000 gateways opened their journals at 78 a second.** That is 103 of the 162 s. Whether the leader's thread or the commits set that rate was not measured.
+- **The last 22 s are unexplained.** 15 of the 16 hosts ended within 1.2 s of each other, which suggests one timer rather than a queue.
