@@ -413,6 +413,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [`send` and `receive` waited for ever after their gateway's machine lost power](bugs/transfer-waited-for-a-dead-gateway.md)
 - [The trash was purged although nothing needed its space](bugs/trash-was-purged-without-need.md)
 - [The purge for space took too much, too little, or came too late](bugs/purge-for-space-took-too-much-or-too-little.md)
+- [The purge's step grew while nothing could be purged](bugs/purge-step-grew-without-a-purge.md)
 
 ### Bugs: clients and gateways
 

@@ -23,6 +23,9 @@ its freed segments go. So the map is now built from the gaps between the fragmen
 **Cost.** After each rotation every disk reads its free space once and overwrites what is not zeros, in the scrub class, and compacts its lane segments once. The time on a full-size disk is not measured.
 The superblock has one more field. A rotation that 0.3.0 has completed is erased with the next one.
 
+**A wrong shortcut,** found by an independent model-run test. A joining disk stored the ID at once, as it had had no control log. But a device counts as blank if its two ends are zeros, so a former holder
+rejoined with its wrapping, and `key status` did not list it. Now every disk that joins after a rotation reads its free space once. `ReusedDiskErasesARetiredWrappingWhenItJoins` replaces the test that asserted the shortcut.
+
 **Open: etcd.** With etcd 3.4.23, `--snapshot-count 10` and `--max-wals 1`, a value was overwritten 30 times. After a physical compaction it was still in the database and in the write-ahead log.
 After a defragmentation it was still in the write-ahead log, which no request erases. So a controller cannot remove it, and compacting alone would protect nothing.
 An empty etcd and `strew recover` do remove it.

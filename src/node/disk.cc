@@ -191,8 +191,6 @@ Task<Result<>> Disk::advance_generation() {
   CO_RETURN_IF_ERROR(co_await stores_->superblock.update([this](Superblock& superblock) {
     superblock.cluster_id_size = assignment_.cluster_id.size();
     std::ranges::copy(to_bytes(assignment_.cluster_id), superblock.cluster_id.begin());
-    // A disk that joins now has had no control log.
-    if (superblock.disk_id == DiskId{}) superblock.key_retirement_id = assignment_.key_retirement_id;
     superblock.disk_id = assignment_.disk_id;
     superblock.node_hash = node_hash_;
     superblock.incarnation = std::max(superblock.incarnation, assignment_.incarnation);
@@ -330,8 +328,7 @@ void Disk::apply_heartbeat_reply(const wire::NodeHeartbeatResponse& reply,
                  .incarnation = std::max(assignment_.incarnation, entry.incarnation()),
                  .min_generation = std::max(assignment_.min_generation, entry.min_generation()),
                  .control_version = std::max(assignment_.control_version, reply.control_version()),
-                 .cluster_version = std::max(assignment_.cluster_version, reply.active_cluster_version()),
-                 .key_retirement_id = reply.key_retirement_id()};
+                 .cluster_version = std::max(assignment_.cluster_version, reply.active_cluster_version())};
   stores_->lanes.apply_heartbeat_reply(reply, entry);
   if (reply.are_journals_encrypted()) stores_->plaintext_eraser.record_encrypted_journals();
   if (is_registered_) stores_->plaintext_eraser.request_key_erasure(reply.key_retirement_id());

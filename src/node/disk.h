@@ -113,7 +113,6 @@ class Disk {
     uint64_t min_generation = 0;
     uint64_t control_version = 0;
     ClusterVersion cluster_version = 0;
-    uint64_t key_retirement_id = 0;
   };
 
   struct alignas(uint64_t) Identity {

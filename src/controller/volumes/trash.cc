@@ -180,7 +180,13 @@ void Trash::relieve_shortage(const std::optional<Shortage>& shortage) {
   const uint64_t target_bytes = std::max(step_bytes_, purged_bytes_per_waiting_byte_ * shortage->waiting_bytes);
   const uint64_t purged_bytes = purge_for_space(target_bytes, shortage->cause);
   consumption_written_bytes_.reset();
-  if (shortage->cause == PurgeCause::kClusterFull && purged_bytes > 0)
+  // Only a step that has freed space can prove too small.
+  if (purged_bytes == 0) {
+    step_bytes_ = 0;
+    purge_time_ = TimePoint::min();
+    return;
+  }
+  if (shortage->cause == PurgeCause::kClusterFull)
     consumption_written_bytes_ = shortage->written_bytes + purged_bytes / kPurgedBytesPerWaitingByte;
 }
 

@@ -230,6 +230,22 @@ TEST_F(TrashApiTest, PurgeStepDoublesForWritesThatHaveWaitedThroughThePreviousOn
   EXPECT_EQ(list_entries().size(), 8);
 }
 
+TEST_F(TrashApiTest, PurgeStepDoesNotGrowWhileNothingCanBePurged) {
+  ScriptedGateway& gateway = start_gateway("g0");
+  report_stored_bytes(gateway, create_attached_volume(gateway, "empty", ""), 0);
+  delete_attached_volume("empty");
+  std::vector<std::string> names;
+  for (int index = 0; index < 20; ++index) {
+    names.push_back(fmt::format("v{}", index));
+    report_stored_bytes(gateway, create_attached_volume(gateway, names.back(), ""), 100 * kMiB);
+  }
+  report_waiting_bytes(gateway, kMiB, 60s);
+  ASSERT_EQ(list_entries().size(), 1);
+  for (const std::string& name : names) delete_attached_volume(name);
+  ASSERT_TRUE(simulator.run_until([&] { return list_entries().size() < 21; }, 10s));
+  EXPECT_EQ(list_entries().size(), 19);
+}
+
 TEST_F(TrashApiTest, FailedWriteOfADeletedVolumePurgesNothing) {
   ScriptedGateway& gateway = start_gateway("g0");
   create_entries(gateway, 1);

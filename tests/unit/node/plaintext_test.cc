@@ -168,12 +168,16 @@ TEST_P(PlaintextTest, RetiredWrappingIsErasedAmidWritesAndCrashes) {
   EXPECT_EQ(call(kOpenControlLog, request).value().body.key_retirement_id(), key_retirement_id);
 }
 
-TEST_P(PlaintextTest, NewDiskHasNoRetiredWrappingToErase) {
+// A device counts as blank if both of its ends are zeros.
+TEST_P(PlaintextTest, ReusedDiskErasesARetiredWrappingWhenItJoins) {
   node_process.crash();
   disk.erase();
+  disk.write_bytes(kDiskBytes / 2, make_plaintext(kSectorBytes));
   key_retirement_id = 1;
-  restart_node();  // The journals are not encrypted, so no erasure could end.
-  EXPECT_TRUE(simulator.run_until([&] { return get_report().key_retirement_id() == 1; }, 10s));
+  are_journals_encrypted = true;
+  restart_node();
+  EXPECT_TRUE(simulator.run_until([&] { return get_report().key_retirement_id() == 1; }, 60s));
+  EXPECT_EQ(count_plaintext_bytes(), 0);
 }
 
 TEST_P(PlaintextTest, ForeignDataIsErasedAfterAForcedFormat) {
