@@ -29,3 +29,8 @@ Threads and idle processor time were left alone: 7 threads, and 0.5% of a core.
 
 **Cost.** A gateway takes small-page faults for the memory that it first uses before it turns busy. That was not timed.
 **Test:** `test_lightly_loaded_gateway_keeps_little_memory_resident`.
+
+## A regression
+
+An independent model-run test let a gateway release a peak of 768 MiB, and then made it busy. It went from 200 to 780 MiB and stayed there, since the prefaulting started at the heap's first segment.
+It now starts after the segments of the last release. `test_gateway_that_turns_busy_gets_huge_pages_but_not_its_released_pages` is a long test, because it needs a free core.

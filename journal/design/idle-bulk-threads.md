@@ -34,7 +34,8 @@ A low priority [was rejected](../measurements/rebuild-latency-by-stage.md) becau
 
 - An idle node has one more thread, which wakes 20 times a second.
 - Beside other busy processes, a bulk thread may get as little as a quarter of the time that it is runnable before the backoff applies.
-- A node that is killed in this state exits at the idle priority. Beside a busy thread of its own scheduling group, that may take seconds. It was not measured.
+- A node that is killed in this state exits at the idle priority. Beside a busy thread of its own scheduling group, that takes seconds: an independent model-run test measured 4 to 8 s instead of 0.03 in 9 of 17 kills, beside 2 busy processes per core.
+  The signal ends the monitor too, so the process cannot prevent it. Its peers see a pause instead of a reset. It is a known issue, with `open_defects/killed_node_exits_at_the_idle_priority.py`.
 - Only the policy has a test in CI. One with real threads would depend on the host's load.
 
 ## Results

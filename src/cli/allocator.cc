@@ -70,15 +70,19 @@ std::span<char> find_untouched_part(std::span<char> heap) {
 
 // Huge pages and prefaulting make 32 MiB resident for each event loop, and 64 MiB more. That pays only in a busy
 // process, and most gateways of a large cluster never are (journal/design/gateway-memory.md).
-void wait_until_busy(std::span<char> heap) {
+// Returns the number of segments whose free pages have been discarded, and so must not be prefaulted.
+size_t wait_until_busy(std::span<char> heap) {
   std::span<char> untouched_part = heap;
+  size_t released_segment_count = 0;
   while (true) {
     const Duration start_cpu_time = read_process_cpu_time();
     for (Duration elapsed{}; elapsed < kBusyPeriod; elapsed += kBusyPollInterval) {
       std::this_thread::sleep_for(kBusyPollInterval);
-      if (read_process_cpu_time() - start_cpu_time >= kMinBusyCpuTime) return;
+      if (read_process_cpu_time() - start_cpu_time >= kMinBusyCpuTime) return released_segment_count;
       untouched_part = find_untouched_part(untouched_part);
-      if (is_release_requested.exchange(false)) discard_free_pages(heap, untouched_part);
+      if (!is_release_requested.exchange(false)) continue;
+      discard_free_pages(heap, untouched_part);
+      released_segment_count = (heap.size() - untouched_part.size()) / kSegmentBytes;
     }
   }
 }
@@ -94,9 +98,8 @@ void prefault_segment(char* segment) {
 // (journal/measurements/stalls.md). The first page of each segment is left to the allocator, and shows that it has
 // reached the segment.
 [[noreturn]] void maintain_heap(std::span<char> heap) {
-  wait_until_busy(heap);
+  size_t index = wait_until_busy(heap);  // Of the next segment to prefault.
   ::madvise(heap.data(), heap.size(), MADV_HUGEPAGE);
-  size_t index = 0;  // Of the next segment to prefault.
   while (true) {
     char* const awaited_segment = &heap[(std::max(index, kSegmentsAhead) - kSegmentsAhead) * kSegmentBytes];
     if (index < heap.size() / kSegmentBytes && is_resident(awaited_segment)) {

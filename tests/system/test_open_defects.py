@@ -30,6 +30,7 @@ TIMING_DEPENDENT_SCRIPTS = {
     "client_that_exits_during_a_reload_stays_listed",
     "handoff_in_a_control_outage_stops_the_volume",
     "health_is_ok_while_a_spare_lane_has_a_failed_disk",
+    "killed_node_exits_at_the_idle_priority",
     "partly_cut_off_recoverer_is_never_replaced",
     "working_gateway_is_taken_over_as_unwritable",
 }

@@ -8,6 +8,7 @@ import re
 import signal
 import socket
 import struct
+import time
 from pathlib import Path
 from urllib.parse import unquote, urlsplit
 
@@ -16,7 +17,7 @@ import pytest
 
 from bench.local_cluster import KIB, MIB, wait_until
 from inspection import find_log_events
-from support import assert_refused, connect_nbd, run_in_background, run_tool
+from support import assert_refused, connect_nbd, create_filled_load, run_in_background, run_tool
 
 READ, WRITE = 0, 1
 MAX_REQUEST_BYTES = 32 * MIB
@@ -82,6 +83,27 @@ def test_memory_of_unread_replies_is_bounded_and_returned(cluster):
     wait_until(lambda: find_log_events(cluster, "gateway", "nbd_request_waits_for_memory"), "the wait is logged", 10)
     wait_until(lambda: read_memory_bytes(pid, "VmRSS") < initial_bytes + 256 * MIB, "the gateway returns memory", 30)
     print("final bytes", read_memory_bytes(pid, "VmRSS"))
+
+
+@pytest.mark.long
+def test_gateway_that_turns_busy_gets_huge_pages_but_not_its_released_pages(cluster):
+    uri = cluster.create_volume("volume", MAX_REQUEST_BYTES)
+    connect_nbd(uri).pwrite(os.urandom(MAX_REQUEST_BYTES), 0)
+    pid = cluster.get_pids()["gateway0"]
+    with contextlib.ExitStack() as stack:
+        for _ in range(24):
+            stack.enter_context(open_raw_connection(uri)).sendall(encode_large_request(READ))
+            time.sleep(0.25)  # The gateway must not count as busy yet.
+    assert read_memory_bytes(pid, "VmHWM") > 700 * MIB
+    wait_until(lambda: read_memory_bytes(pid, "RssAnon") < 256 * MIB, "the gateway returns memory", 30)
+    mappings_path = Path(f"/proc/{pid}/smaps")
+    assert " hg" not in mappings_path.read_text()
+    load = create_filled_load(cluster, 1, 64 * MIB)
+    with load.start("--sizes", "1M", "--depth", 4) as run:
+        wait_until(lambda: " hg" in mappings_path.read_text(), "the busy gateway's heap has huge pages")
+        run.wait_for_increase("read_count", 2000)
+        run.stop()
+    wait_until(lambda: read_memory_bytes(pid, "RssAnon") < 640 * MIB, "the released pages are not resident", 15)
 
 
 def test_gateway_stays_within_its_memory_setting_under_local_and_forwarded_requests(start_cluster):
