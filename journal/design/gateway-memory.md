@@ -34,3 +34,6 @@ Threads and idle processor time were left alone: 7 threads, and 0.5% of a core.
 
 An independent model-run test let a gateway release a peak of 768 MiB, and then made it busy. It went from 200 to 780 MiB and stayed there, since the prefaulting started at the heap's first segment.
 It now starts after the segments of the last release. `test_gateway_that_turns_busy_gets_huge_pages_but_not_its_released_pages` is a long test, because it needs a free core.
+
+`test_memory_of_unread_replies_is_bounded_and_returned` allows 256 MiB above the resident size before its peak. That size fell from 290 to 117 MiB, and the peak takes 2.8 of the 3 s that make a gateway busy.
+A busy one ends at 263 to 352 MiB, which left a margin of 21. So the test now allows 160 MiB more if the heap has huge pages, which is less than its baseline had contained.

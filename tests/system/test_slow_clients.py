@@ -22,6 +22,11 @@ from support import assert_refused, connect_nbd, create_filled_load, run_in_back
 READ, WRITE = 0, 1
 MAX_REQUEST_BYTES = 32 * MIB
 SO_ATTACH_FILTER = 26
+HUGE_PAGE_HEAP_BYTES = 160 * MIB
+
+
+def has_huge_page_heap(pid):
+    return " hg" in Path(f"/proc/{pid}/smaps").read_text()
 
 
 def open_raw_connection(uri):
@@ -81,7 +86,9 @@ def test_memory_of_unread_replies_is_bounded_and_returned(cluster):
     print("initial bytes", initial_bytes, "peak bytes", read_memory_bytes(pid, "VmHWM"))
     assert read_memory_bytes(pid, "VmHWM") < 2048 * MIB
     wait_until(lambda: find_log_events(cluster, "gateway", "nbd_request_waits_for_memory"), "the wait is logged", 10)
-    wait_until(lambda: read_memory_bytes(pid, "VmRSS") < initial_bytes + 256 * MIB, "the gateway returns memory", 30)
+    # The peak may make the gateway count as busy, and initial_bytes lacks the huge pages that it then keeps.
+    wait_until(lambda: read_memory_bytes(pid, "VmRSS") - has_huge_page_heap(pid) * HUGE_PAGE_HEAP_BYTES
+               < initial_bytes + 256 * MIB, "the gateway returns memory", 30)
     print("final bytes", read_memory_bytes(pid, "VmRSS"))
 
 
@@ -93,14 +100,12 @@ def test_gateway_that_turns_busy_gets_huge_pages_but_not_its_released_pages(clus
     with contextlib.ExitStack() as stack:
         for _ in range(24):
             stack.enter_context(open_raw_connection(uri)).sendall(encode_large_request(READ))
-            time.sleep(0.25)  # The gateway must not count as busy yet.
-    assert read_memory_bytes(pid, "VmHWM") > 700 * MIB
+            time.sleep(0.5)  # The gateway must not count as busy yet.
+    assert read_memory_bytes(pid, "VmHWM") > 700 * MIB and not has_huge_page_heap(pid)
     wait_until(lambda: read_memory_bytes(pid, "RssAnon") < 256 * MIB, "the gateway returns memory", 30)
-    mappings_path = Path(f"/proc/{pid}/smaps")
-    assert " hg" not in mappings_path.read_text()
     load = create_filled_load(cluster, 1, 64 * MIB)
     with load.start("--sizes", "1M", "--depth", 4) as run:
-        wait_until(lambda: " hg" in mappings_path.read_text(), "the busy gateway's heap has huge pages")
+        wait_until(lambda: has_huge_page_heap(pid), "the busy gateway's heap has huge pages")
         run.wait_for_increase("read_count", 2000)
         run.stop()
     wait_until(lambda: read_memory_bytes(pid, "RssAnon") < 640 * MIB, "the released pages are not resident", 15)
