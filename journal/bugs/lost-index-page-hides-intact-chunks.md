@@ -32,3 +32,9 @@ A gateway whose overlays exceed half of `gateway.index_memory` merges sooner, an
 No number of copies removes the case: with all 8 data fragments gone, a page is still lost.
 
 **Tests:** `SegmentedIndexTest.PagesSurviveWithAnyOneDataFragment`, and `test_intact_data_is_readable_after_the_loss_of_an_index_page`.
+
+## A regression
+
+An independent model-run test upgraded a cluster with 90 snapshots of 0.3.0, filled it to 96%, and deleted 12. The usage rose from 553 to 608 MiB, and the cluster stayed read-only, where 0.3.0 fell to 517 MiB.
+The compaction rewrote the base of every snapshot with 8 copies, which took 80 MiB to free 35, and used up the reserve first. It now adds no copies to a base that has none, so the snapshots of 0.3.0 never get them.
+`SegmentedIndexTest.CompactionSettingsKeepWhetherPagesAreReplicated` covers the choice. No test in the project covers the full cluster, since that script takes 7 minutes.

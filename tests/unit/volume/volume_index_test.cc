@@ -294,6 +294,18 @@ TEST_F(SegmentedIndexTest, OnlySegmentsWithinTheLimitHaveReplicatedPages) {
   EXPECT_FALSE(get_stream_layout(index.get_base()->get_segment(3)).is_replicated(0));
 }
 
+TEST_F(SegmentedIndexTest, CompactionSettingsKeepWhetherPagesAreReplicated) {
+  settings.index_page_extents = 1;
+  const VolumeSettings default_settings = settings;
+  for (const uint64_t replicated_extents : {uint64_t{0}, default_settings.index_replicated_extents}) {
+    settings.index_replicated_extents = replicated_extents;
+    write_block(0);
+    ASSERT_TRUE(merge_overlay());
+    const auto kept_settings = process.run(keep_page_replication(index.get_base().get(), default_settings));
+    EXPECT_EQ(kept_settings.value().index_replicated_extents, replicated_extents);
+  }
+}
+
 TEST_F(SegmentedIndexTest, ChunksAreVisitedOnceInBoundedSteps) {
   for (uint32_t block = 0; block < 5000; ++block) write_block(kVolumeBlocks + block);
   ASSERT_TRUE(process.run(index.load_chunk_table()));
