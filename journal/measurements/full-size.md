@@ -14,3 +14,5 @@ Six VMs checked the scripts first, and found that `start-node` passed an empty `
 There are 1,600 gateways with 26 attached volumes each, and 100 more that read the data under repair. 25 volumes of each gateway have 1 MiB and get checked requests of 4 to 16 KiB, 75% writes.
 The hosts' first writes were paced at 30 MB/s each (`--hot-rate 60`). A dead disk holds 5.1 GB instead of 8 TB, so fixed times weigh 30 times as much in run A as in a rebuild of 88 s.
 The VMs are joined by tunnels that use their own cores, and an idle round trip takes 2 ms or more. So these runs judge neither 10 ms nor the real rate. Each figure is one run.
+
+The second cluster's load missed its rebuild by a mistake in the schedule, so a third one repeats it: does the changed code serve 300,000 IOPS *during* a rebuild?
