@@ -37,4 +37,5 @@ No number of copies removes the case: with all 8 data fragments gone, a page is 
 
 An independent model-run test upgraded a cluster with 90 snapshots of 0.3.0, filled it to 96%, and deleted 12. The usage rose from 553 to 608 MiB, and the cluster stayed read-only, where 0.3.0 fell to 517 MiB.
 The compaction rewrote the base of every snapshot with 8 copies, which took 80 MiB to free 35, and used up the reserve first. It now adds no copies to a base that has none, so the snapshots of 0.3.0 never get them.
-`SegmentedIndexTest.CompactionSettingsKeepWhetherPagesAreReplicated` covers the choice. No test in the project covers the full cluster, since that script takes 7 minutes.
+`SegmentedIndexTest.CompactionSettingsKeepWhetherPagesAreReplicated` covers the choice. No test in the project covers the full cluster, since that script takes 7 minutes. Its rerun ended at 519 MiB, after 30 s of `read_only`.
+**Open,** from a review by reading: the first segment decides for the whole base. In a base that an incremental merge has converted only in part, the other segments can lose or gain their copies.

@@ -37,3 +37,4 @@ It now starts after the segments of the last release. `test_gateway_that_turns_b
 
 `test_memory_of_unread_replies_is_bounded_and_returned` allows 256 MiB above the resident size before its peak. That size fell from 290 to 117 MiB, and the peak takes 2.8 of the 3 s that make a gateway busy.
 A busy one ends at 263 to 352 MiB, which left a margin of 21. So the test now allows 160 MiB more if the heap has huge pages, which is less than its baseline had contained.
+An independent review accepted that. The long test's first bound of 256 MiB after the release was a wrong guess, since 7 runs left 200 to 284 MiB. It is 384, and the bound that shows the regression is unchanged.

@@ -1,6 +1,6 @@
 // Copies of a cluster's disks, with the same key and cluster ID, never take the place of the original.
-#include <gtest/gtest-spi.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "node/disk/superblock.h"
 #include "protocol/api_methods.h"

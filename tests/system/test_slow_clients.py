@@ -101,8 +101,9 @@ def test_gateway_that_turns_busy_gets_huge_pages_but_not_its_released_pages(clus
         for _ in range(24):
             stack.enter_context(open_raw_connection(uri)).sendall(encode_large_request(READ))
             time.sleep(0.5)  # The gateway must not count as busy yet.
-    assert read_memory_bytes(pid, "VmHWM") > 700 * MIB and not has_huge_page_heap(pid)
+    assert read_memory_bytes(pid, "VmHWM") > 700 * MIB
     wait_until(lambda: read_memory_bytes(pid, "RssAnon") < 384 * MIB, "the gateway returns memory", 30)
+    assert not has_huge_page_heap(pid)
     load = create_filled_load(cluster, 1, 64 * MIB)
     with load.start("--sizes", "1M", "--depth", 4) as run:
         wait_until(lambda: has_huge_page_heap(pid), "the busy gateway's heap has huge pages")
