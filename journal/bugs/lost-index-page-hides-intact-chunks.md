@@ -1,5 +1,7 @@
 # A lost index page hid intact chunks
 
+**Open.** The copies that this entry describes were [reverted](#reverted).
+
 **Found by** the project's own list of limits. Beyond the fault bound, a page of the index base was lost as often as a data block is, and its up to 512 extents returned EIO although most of their chunks were intact.
 
 **Cause.** Runs, directories and segment lists had a copy in each data fragment. The pages had none.
@@ -39,3 +41,9 @@ An independent model-run test upgraded a cluster with 90 snapshots of 0.3.0, fil
 The compaction rewrote the base of every snapshot with 8 copies, which took 80 MiB to free 35, and used up the reserve first. It now adds no copies to a base that has none, so the snapshots of 0.3.0 never get them.
 `SegmentedIndexTest.CompactionSettingsKeepWhetherPagesAreReplicated` covers the choice. No test in the project covers the full cluster, since that script takes 7 minutes. Its rerun ended at 519 MiB, after 30 s of `read_only`.
 **Open,** from a review by reading: the first segment decides for the whole base. In a base that an incremental merge has converted only in part, the other segments can lose or gain their copies.
+
+## Reverted
+
+With the copies, `test_garbage_is_freed_after_deletions_between_compaction_steps` passed once and failed once. In the failure, a full cluster with 50 distinct bases made 13 steps for 8,950 blocks, one compaction failed, and 154 MiB of garbage stayed.
+A step's new indexes come from the same reserve as its copied blocks, and the copies make them up to 8 times as large. That is the likely cause, and was not proven.
+A cluster that stays full without any fault is worse than a loss beyond 4 faults, so both changes were reverted. They are commits 27dfd2a7 and 13f66b45. A further attempt must first size the reserve, or the steps, by the indexes.

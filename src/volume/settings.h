@@ -33,9 +33,6 @@ struct VolumeSettings {
   uint32_t index_page_extents = 512;
   uint32_t index_segment_extents = 768 * 512;
   uint64_t min_merged_extents = 8192;
-  // The segments that start within this many extents of a base have a copy of their pages in each data fragment. The
-  // limit bounds the bytes that the copies add to a merge (journal/bugs/lost-index-page-hides-intact-chunks.md).
-  uint64_t index_replicated_extents = 1 << 24;
   // A volume with a larger root is not handed off. Other gateways go on forwarding to its owner.
   size_t max_released_root_bytes = kMaxCatalogRootBytes;
   // After this long without a request, a volume flushes its memtable and frees the memory of its index.

@@ -46,13 +46,11 @@ Task<Result<>> BaseBuilder::write_full_segments() {
   for (; !full_segments_.empty(); full_segments_.pop_front()) {
     Segment& segment = full_segments_.front();
     wire::IndexSegment& description = segment.description;
-    const uint64_t replicated_offset =
-        listed_extent_count_ < settings_.index_replicated_extents ? 0 : description.directory_offset();
-    CO_ASSIGN_OR_RETURN(const uint32_t replicated_count,
-                        co_await segment.stream.finish_stream(write_chunk_, settings_.chunk_blocks, replicated_offset,
-                                                              *description.mutable_chunks()));
+    CO_ASSIGN_OR_RETURN(
+        const uint32_t replicated_count,
+        co_await segment.stream.finish_stream(write_chunk_, settings_.chunk_blocks, description.directory_offset(),
+                                              *description.mutable_chunks()));
     description.set_replicated_chunk_count(replicated_count);
-    listed_extent_count_ += description.extent_count();
     *list_.add_segments() = std::move(description);
   }
   co_return {};
@@ -67,7 +65,6 @@ Task<Result<>> BaseBuilder::keep_segment(const wire::IndexSegment& segment, uint
   end_block_ = end_block;
   end_segment();
   CO_RETURN_IF_ERROR(co_await write_full_segments());
-  listed_extent_count_ += segment.extent_count();
   *list_.add_segments() = segment;
   co_return {};
 }
@@ -102,7 +99,9 @@ Task<Result<wire::IndexBase>> BaseBuilder::finish_base(const ChunkTable& table) 
   if (list_.segments().empty()) co_return base;
   base.set_is_segmented(true);
   base.set_end_block(end_block_);
-  base.set_extent_count(listed_extent_count_);
+  for (const wire::IndexSegment& segment : list_.segments()) {
+    base.set_extent_count(base.extent_count() + segment.extent_count());
+  }
   IndexStreamWriter stream;
   CO_RETURN_IF_ERROR(co_await write_table(table, stream, base));
   base.set_directory_offset(stream.get_size_bytes());

@@ -43,7 +43,6 @@ class BaseBuilder {
   Segment open_segment_;
   std::deque<Segment> full_segments_;
   wire::SegmentList list_;
-  uint64_t listed_extent_count_ = 0;  // Of the segments in list_.
   uint64_t end_block_ = 0;
 };
 

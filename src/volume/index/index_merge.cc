@@ -177,12 +177,4 @@ Task<Result<MergedBase>> merge_index(IndexBase* base, ChangeSource visit_changes
   co_return co_await merge.run(must_rewrite_all);
 }
 
-Task<Result<VolumeSettings>> keep_page_replication(IndexBase* base, VolumeSettings settings) {
-  if (base == nullptr) co_return settings;
-  CO_RETURN_IF_ERROR(co_await base->load_segments(IndexAccess::kBackground));
-  const wire::IndexSegment& segment = base->get_segment(0);
-  if (std::cmp_less(segment.replicated_chunk_count(), segment.chunks_size())) settings.index_replicated_extents = 0;
-  co_return settings;
-}
-
 }  // namespace strew

@@ -35,7 +35,4 @@ Task<Result<MergedBase>> merge_index(IndexBase* base, ChangeSource visit_changes
                                      IndexChunkWriter write_chunk, bool must_rewrite_all = false,
                                      SegmentReplacements* replacements = nullptr);
 
-// Returns settings with which a merge adds no copies to the pages of a base that has none. base may be null.
-Task<Result<VolumeSettings>> keep_page_replication(IndexBase* base, VolumeSettings settings);
-
 }  // namespace strew

@@ -227,14 +227,11 @@ class Compaction {
     VolumeIndex index;
     CO_ASSIGN_OR_RETURN(const bool is_changed, co_await load_with_moves(root, index));
     if (is_changed || must_rewrite_all) {
-      // Further copies in the index of every snapshot could take more space than the compaction frees.
-      CO_ASSIGN_OR_RETURN(const VolumeSettings settings,
-                          co_await keep_page_replication(index.get_base().get(), volume_.get_context().settings));
       CO_ASSIGN_OR_RETURN(
           MergedBase merged,
           co_await merge_index(index.get_base().get(), std::bind_front(&ExtentMap::visit_extents, &index.get_overlay()),
-                               settings, std::bind_front(&Compaction::write_base_chunk, this), must_rewrite_all,
-                               replacements));
+                               volume_.get_context().settings, std::bind_front(&Compaction::write_base_chunk, this),
+                               must_rewrite_all, replacements));
       root.clear_runs();
       root.clear_split_end_serial();
       *root.mutable_base() = std::move(merged.description);

@@ -7,7 +7,7 @@ import pytest
 from bench.local_cluster import MIB, wait_until
 from cluster_control import accept_all_losses, list_losses, list_nodes, poll_until, wait_for_idle_repair
 from disk_damage import replace_machines
-from known_defect import assert_promise
+from known_defect import assert_promise, mark_known_defect
 from volume_io import EXTENT_BYTES, assert_content, fragment_index, make_data, open_uri, read_with_retries, write_volume
 
 # The fault hits the index, and not the data, of about 1 in 8 volumes.
@@ -47,6 +47,7 @@ def test_volume_is_not_wholly_unreadable_after_the_loss_of_an_index_chunk(start_
 
 
 @pytest.mark.long
+@mark_known_defect("an index page is stored once, as a data block is", depends_on_timing=True)
 def test_intact_data_is_readable_after_the_loss_of_an_index_page(start_cluster):
     def hides_intact_data(name):
         snapshot_uri = cluster.run_command("snapshot", "uri", name, "snapshot").strip()

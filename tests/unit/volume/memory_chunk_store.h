@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 
 #include "volume/index/index_merge.h"
 
@@ -27,10 +26,6 @@ class MemoryChunkStore final : public ChunkStore {
     co_await yield_to_io();
     if (!chunks_.contains(chunk.id))
       co_return make_error(ErrorCode::kNotFound, "chunk {} was deleted", chunk.id.sequence);
-    if (only_fragment_index_ &&
-        (first_block / chunk.get_fragment_blocks() != *only_fragment_index_ ||
-         (first_block + block_count - 1) / chunk.get_fragment_blocks() != *only_fragment_index_))
-      co_return make_error(ErrorCode::kNotFound, "chunk {} has lost a fragment", chunk.id.sequence);
     const std::span blocks = std::span(chunks_.at(chunk.id)).subspan(first_block, block_count);
     co_return BufferChain(blocks.begin(), blocks.end());
   }
@@ -50,8 +45,6 @@ class MemoryChunkStore final : public ChunkStore {
           std::move(data), wire::TRAFFIC_FLUSH, [this] { return ChunkId{.sequence = ++last_sequence_}; }, kNoDeadline);
     };
   }
-  // Makes the blocks of all other fragments unreadable, in every chunk.
-  void keep_only_fragment(uint32_t fragment_index) { only_fragment_index_ = fragment_index; }
   uint64_t get_read_count() const { return read_count_; }
   uint64_t get_client_read_count() const { return client_read_count_; }
   uint64_t get_read_blocks() const { return read_blocks_; }
@@ -60,7 +53,6 @@ class MemoryChunkStore final : public ChunkStore {
 
  private:
   std::map<ChunkId, BufferChain> chunks_;
-  std::optional<uint32_t> only_fragment_index_;
   uint32_t last_sequence_ = 0;
   uint64_t read_count_ = 0;
   uint64_t client_read_count_ = 0;

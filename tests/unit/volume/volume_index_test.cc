@@ -267,45 +267,6 @@ TEST_F(SegmentedIndexTest, LostSegmentLosesOnlyItsAddressesAndTheMergeCountsAllR
   EXPECT_EQ(lost, (std::vector<BlockRange>{{257, 512}}));
 }
 
-TEST_F(SegmentedIndexTest, PagesSurviveWithAnyOneDataFragment) {
-  // One segment, whose pages fill several chunks.
-  settings.chunk_blocks = 16;
-  settings.index_page_extents = 16;
-  settings.index_segment_extents = kVolumeBlocks;
-  write_block(0);
-  const wire::IndexBase description = merge_overlay().value().description;
-  for (uint32_t fragment_index = 0; fragment_index < kDataFragmentCount; ++fragment_index) {
-    store.keep_only_fragment(fragment_index);
-    index.replace_base(std::make_shared<IndexBase>(store, cache, description));
-    const auto chunks = process.run(list_data_chunks(index));
-    ASSERT_TRUE(chunks) << fragment_index;
-    EXPECT_EQ(chunks->size(), kVolumeBlocks);
-    EXPECT_GT(index.get_base()->get_segment(0).chunks_size(), 2);
-  }
-}
-
-TEST_F(SegmentedIndexTest, OnlySegmentsWithinTheLimitHaveReplicatedPages) {
-  settings.index_page_extents = 1;  // The pages of a segment then exceed the block that they share with its directory.
-  settings.index_replicated_extents = 3 * kSegmentBlocks;
-  for (const uint64_t segment_index : {2, 3}) write_block(segment_index * kSegmentBlocks);
-  ASSERT_TRUE(merge_overlay());
-  ASSERT_TRUE(process.run(index.get_base()->load_segments(IndexAccess::kClient)));
-  EXPECT_TRUE(get_stream_layout(index.get_base()->get_segment(2)).is_replicated(0));
-  EXPECT_FALSE(get_stream_layout(index.get_base()->get_segment(3)).is_replicated(0));
-}
-
-TEST_F(SegmentedIndexTest, CompactionSettingsKeepWhetherPagesAreReplicated) {
-  settings.index_page_extents = 1;
-  const VolumeSettings default_settings = settings;
-  for (const uint64_t replicated_extents : {uint64_t{0}, default_settings.index_replicated_extents}) {
-    settings.index_replicated_extents = replicated_extents;
-    write_block(0);
-    ASSERT_TRUE(merge_overlay());
-    const auto kept_settings = process.run(keep_page_replication(index.get_base().get(), default_settings));
-    EXPECT_EQ(kept_settings.value().index_replicated_extents, replicated_extents);
-  }
-}
-
 TEST_F(SegmentedIndexTest, ChunksAreVisitedOnceInBoundedSteps) {
   for (uint32_t block = 0; block < 5000; ++block) write_block(kVolumeBlocks + block);
   ASSERT_TRUE(process.run(index.load_chunk_table()));
