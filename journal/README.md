@@ -168,6 +168,7 @@ Each entry records one decision, bug or measurement as it stood when it was writ
 - [The runs behind the published figures](measurements/performance-runs.md). **Superseded** by [final-figures-of-0.3.0](measurements/final-figures-of-0.3.0.md)
 - [The main job with 1,600 gateways](measurements/full-size.md)
 - [Why the slowest writes of a rebuild are slow](measurements/single-writes-in-a-rebuild.md)
+- [The main job after the fixes of 0.3.1](measurements/main-job-of-0.3.1.md)
 
 ## Bugs and reviews
 
