@@ -44,6 +44,6 @@ The compaction rewrote the base of every snapshot with 8 copies, which took 80 M
 
 ## Reverted
 
-With the copies, `test_garbage_is_freed_after_deletions_between_compaction_steps` passed once and failed once. In the failure, a full cluster with 50 distinct bases made 13 steps for 8,950 blocks, one compaction failed, and 154 MiB of garbage stayed.
-A step's new indexes come from the same reserve as its copied blocks, and the copies make them up to 8 times as large. That is the likely cause, and was not proven.
+With the copies, `test_garbage_is_freed_after_deletions_between_compaction_steps` failed in 4 of 6 runs, and without them in none of 7. In the first failure, a full cluster with 50 distinct bases made 13 steps for 8,950 blocks, one compaction failed, and 154 MiB of garbage stayed.
+A step's new indexes come from the same reserve as its copied blocks, and the copies make them up to 8 times as large. That mechanism was only read in the code.
 A cluster that stays full without any fault is worse than a loss beyond 4 faults, so both changes were reverted. They are commits 27dfd2a7 and 13f66b45. A further attempt must first size the reserve, or the steps, by the indexes.
